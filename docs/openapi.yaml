@@ -148,6 +148,29 @@ paths:
       responses: &done
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets/{name}/derive:
+    post:
+      summary: Have the holders work out and save a dataset from others (write rights)
+      parameters: [{$ref: "#/components/parameters/name"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [expression]
+              additionalProperties: false
+              properties:
+                expression: {type: string, maxLength: 1000}
+                field: {type: string}
+                units: {type: string}
+                timesteps: {oneOf: [{enum: [all]}, {type: array, minItems: 1, items: {type: integer}}], default: all}
+                progress: {type: boolean}
+      responses:
+        "200":
+          description: Any lines of progress, and then one whose dataset is the Dataset. A late refusal is the last line.
+          content: {application/json: {}, application/x-ndjson: {}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/datasets/{name}/timesteps:
     post:
       summary: Add timesteps at a dataset's end, unless it has them (write rights)
@@ -623,7 +646,8 @@ components:
               ended_ms: {type: integer}
     Dataset:
       type: object
-      required: [shape, block, timesteps]
+      required: [timesteps]
+      anyOf: [{required: [shape, block]}, {required: [beside]}]
       additionalProperties: false
       properties:
         name: {type: string}
@@ -649,6 +673,9 @@ components:
             transposed: {type: boolean}
             turned_by_file: {type: boolean}
             fills: {type: array, items: {type: number}, maxItems: 65536}
+        beside: {type: string, description: "A dataset whose holders it shares, and whose grid and times it has by default."}
+        expression: {type: string, description: What it is derived as.}
+        inputs: {type: array, items: {type: string}, description: The ids of that expression's datasets.}
         id: {type: string, readOnly: true}
         ready: {type: array, items: {type: integer}, readOnly: true}
     Histogram:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 import math
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, overload
 from urllib.parse import quote
@@ -20,6 +20,7 @@ from .local import read_cluster
 from .projections import Projection
 from .quantities import units_of
 from .race import Race, backoff_for, complete_request, with_every_ray
+from .reduction_call import ShareDone, call_derivation
 from .reductions import Reductions
 from .series import as_stated, as_volumes, describe, describe_appended
 from .slices import Slice, level_for_plane, read_slice
@@ -259,6 +260,25 @@ class Client(Reductions):
             snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
         numbered = dict(enumerate(snapshots, dataset["first_timestep"]))
         return Upload(self._gateways, dataset, progress).run(numbered, compare_all)
+
+    def derive(
+        self,
+        name: str,
+        expression: str,
+        *,
+        field: str = "",
+        units: str = "",
+        timesteps: Iterable[int] | str = "all",
+        progress: bool | ShareDone = True,
+    ) -> Json:
+        """Has the holders work out and save a dataset, such as "sqrt(vx**2 + vy**2)". Returns its description.
+
+        The same call carries on after an interruption, and adds the timesteps that have come since. Reductions and
+        projections need no such dataset: they take an expression in place of a name.
+        """
+        listed = timesteps if isinstance(timesteps, str) else list(timesteps)
+        request = {"expression": expression, "field": field, "units": units, "timesteps": listed}
+        return call_derivation(self._gateways, name, request, progress)
 
     def move(self, name: str, *, beside: str) -> Json:
         """Moves a saved dataset to another's holders, in the background, as if it had been uploaded beside that."""

@@ -33,7 +33,7 @@ class Projection:
     """
 
     values: npt.NDArray[np.float64] = field(repr=False)
-    dataset: Json = field(repr=False)  # Its description.
+    dataset: Json = field(repr=False)  # Its description, or that of an expression's first dataset.
     axis: Any
     kind: str
     units: str  # Of the values. Empty if a part of them is not known.
@@ -55,10 +55,12 @@ class Projection:
         values, timesteps, missing = (
             [each[key] for each in answers] for key in ("values", "timestep", "missing_blocks")
         )
-        units = [first["units"][dataset["name"]]]
+        units = [first["units"][request["dataset"]]]
         if (kind := request.get("of", "slice")) == "integral":
             units += [*([first["units"][request["weight"]]] if request["weight"] else []), first["length_units"]]
         product = " \N{MULTIPLICATION SIGN} ".join(units) if all(units) else ""
+        if request["dataset"] != dataset["name"]:
+            dataset = dataset | {"field": request["dataset"], "units": ""}
         what = dataset, request["axis"], kind, product, first["level"]
         if request["timesteps"] is None:
             return cls(values[0], *what, timesteps[0], missing[0], extent, request, plane)

@@ -15,7 +15,7 @@ from tqdm.auto import tqdm
 
 from .errors import MissingBlocksWarning, Refused, Unreachable
 from .frame import Json
-from .gateways import Gateways, to_json
+from .gateways import Gateways, dataset_path, to_json
 from .voxels import READ_TIMEOUT_S
 
 # Gets the share of the work that is done, from 0 to 1.
@@ -91,6 +91,27 @@ class _Call:
             if progress:
                 progress(1.0)
             return [self._results[timestep] for timestep in self._timesteps]
+
+
+def call_derivation(gateways: Gateways, name: str, request: Json, progress: bool | ShareDone) -> Json:
+    """Gives the derived dataset's description."""
+    saved: Json = {}
+    with contextlib.closing(_Bar(name)) as bar:
+        show = bar if progress is True else progress or (lambda done: None)
+
+        def take(text: bytes) -> None:
+            line = json.loads(text)
+            if line["status"] == "refused":
+                raise Refused(line, line["http_status"])
+            saved.update(line.get("dataset", {}))
+            show(line.get("done", 1.0))
+
+        body, path = to_json(request | {"progress": True}).encode(), dataset_path(name) + "/derive"
+        if last := gateways.call_for_bytes("POST", path, body, timeout_s=READ_TIMEOUT_S, on_line=take):
+            take(last)
+    if not saved:
+        raise Unreachable("the gateway's answer broke off")
+    return saved
 
 
 def call_reduction(gateways: Gateways, request: Json, progress: bool | ShareDone) -> list[Json]:

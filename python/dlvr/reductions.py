@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 
@@ -14,11 +15,17 @@ from .projections import Projection
 from .quantities import in_units, units_of
 from .reduced import Histogram, Profile, Reduced, Statistics, from_answers
 from .reduction_call import ShareDone, call_reduction
-from .voxels import Triple, as_lengths
+from .voxels import Triple
 
 _Result = TypeVar("_Result", bound=Reduced)
 _Range = Sequence[float | None]
 _FARTHEST = 1e300
+
+
+def _first_dataset(expression: str) -> str:
+    """Only to look up the unit of length. The gateway does the parsing."""
+    found = re.search(r"^\w[\w.-]*$|`[^`]+`|(?<![\w.])(?!(?:[xyz]|pi)(?![\w.])|\w+\s*\()[A-Za-z][\w.]*", expression)
+    return found[0].strip("`") if found else expression
 
 
 class _Units:
@@ -32,8 +39,10 @@ class _Units:
         """A length, or else a value of `dataset`."""
         if not units_of(value):
             return value
-        units = self._describe(dataset or self._name).get("units" if dataset else "length_units", "")
-        return in_units(value, units, what)
+        name = _first_dataset(dataset or self._name)
+        if dataset and dataset != name:
+            raise ValueError(f"{what} must be a bare number, since an expression has no units")
+        return in_units(value, self._describe(name).get("units" if dataset else "length_units", ""), what)
 
     def bound(self, value: Any, what: str, dataset: str | None = None) -> Any:
         """The same for an end that may be open: JSON has no infinity."""
@@ -71,6 +80,7 @@ class Reductions:
     allow_missing  True leaves out blocks that have no live copy, with a warning. Otherwise they raise Refused.
     progress       a bar on standard error for a long call, or a function of the share that is done
 
+    In place of a dataset's name, each takes an expression such as "density * (vx**2 + vy**2) / 2".
     A voxel with no data in any of the datasets is left out. An interrupt, or an exception in `progress`, cancels.
     """
 
@@ -151,16 +161,15 @@ class Reductions:
         return self._picture({"kind": "projection", "axis": axis, "of": kind}, name, **options)
 
     def _picture(self, what: Json, name: str, /, **options: Any) -> Projection:
-        dataset = self._gateways.call("GET", dataset_path(name))
+        units = _Units(self._gateways, name)
         what |= {key: options.pop(key) for key in ("up", "centre", "width", "pixels", "depth") if key in options}
         for key in what.keys() & {"centre", "width", "depth"}:
-            what[key] = as_lengths(dataset, what[key], key)
+            what[key] = units.convert(what[key], key)
         for key in what.keys() & {"axis", "up"}:
             what[key] = in_units(what[key], units_of(what[key]), key)
         request, answers = self._ask(what, name, [], **options)
-        if answers[0]["dataset_id"] != dataset["id"]:
-            dataset = self._gateways.call("GET", f"{dataset_path(name)}?dataset_id={answers[0]['dataset_id']}")
-        return Projection.from_answers(dataset, request, answers)
+        path = f"{dataset_path(answers[0]['inputs'][0])}?dataset_id={answers[0]['dataset_id']}"
+        return Projection.from_answers(self._gateways.call("GET", path), request, answers)
 
     def _reduce(self, kind: type[_Result], name: str, axes: list[Json], /, **options: Any) -> _Result:
         request, answers = self._ask({"kind": kind.__name__.lower()}, name, axes, **options)

@@ -27,6 +27,8 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
                       record.length_units(),
                       record.time_units()};
   description.beside = record.beside();
+  description.expression = record.expression();
+  description.inputs = {record.inputs().begin(), record.inputs().end()};
   if (record.has_conversion()) {
     const record::Conversion& how = record.conversion();
     description.conversion = {how.field(),   how.units(),      how.scale(),         how.offset(),
@@ -104,6 +106,8 @@ std::string DatasetEntry::encode() const {
     if (conversion->fills) how.mutable_fills()->Add(conversion->fills->begin(), conversion->fills->end());
   }
   record.set_beside(description.beside);
+  record.set_expression(description.expression);
+  record.mutable_inputs()->Add(description.inputs.begin(), description.inputs.end());
   record.set_family(family);
   record.set_appended(appended);
   record.set_cluster_edge(cluster_edge);

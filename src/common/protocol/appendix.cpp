@@ -53,6 +53,11 @@ std::string respelled(const std::string& time_units) {
 }
 
 void require_same_fields(const Dataset& dataset, Dataset wanted) {
+  if (dataset.expression != wanted.expression)
+    clash("expression: the dataset was " +
+          (dataset.expression.empty() ? "loaded" : "derived as " + dataset.expression));
+  if (dataset.inputs != wanted.inputs)
+    clash("inputs: it was derived from earlier datasets of those names. Delete it first.");
   if (respelled(wanted.time_units) == respelled(dataset.time_units)) wanted.time_units = dataset.time_units;
   // Release 0.2.0 kept no unit of length, whatever a file said.
   if (!dataset.conversion && wanted.conversion && dataset.length_units.empty()) wanted.length_units.clear();

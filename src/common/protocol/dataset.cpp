@@ -22,12 +22,16 @@ bool is_alphanumeric(char c) { return std::isalnum(static_cast<unsigned char>(c)
 
 }  // namespace
 
-void validate_name(const std::string& name) {
+bool is_valid_name(std::string_view name) {
   const auto allowed = [](char c) { return is_alphanumeric(c) || c == '.' || c == '_' || c == '-'; };
-  require(
-      !name.empty() && name.size() <= kMaxNameLength && is_alphanumeric(name[0]) && std::ranges::all_of(name, allowed),
-      fmt::format("name: must be 1 to {} letters, digits, '.', '_' or '-', and start with a letter or a digit",
-                  kMaxNameLength));
+  return !name.empty() && name.size() <= kMaxNameLength && is_alphanumeric(name[0]) &&
+         std::ranges::all_of(name, allowed);
+}
+
+void validate_name(const std::string& name) {
+  require(is_valid_name(name),
+          fmt::format("name: must be 1 to {} letters, digits, '.', '_' or '-', and start with a letter or a digit",
+                      kMaxNameLength));
 }
 
 void require_same_grid(const Dataset& one, const Dataset& other) {
@@ -58,6 +62,8 @@ void validate(const Dataset& dataset) {
   require_short(dataset.units, "units");
   require_short(dataset.length_units, "length_units");
   require_short(dataset.time_units, "time_units");
+  require(dataset.expression.size() <= kMaxExpressionBytes && dataset.inputs.size() <= kMaxInputs,
+          "expression: too long");
   if (const auto& conversion = dataset.conversion) {
     require_short(conversion->field, "conversion.field");
     require_short(conversion->units, "conversion.units");

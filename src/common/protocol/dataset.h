@@ -21,6 +21,8 @@ struct Dataset {
   std::string length_units, time_units;  // May be empty.
   std::optional<Conversion> conversion;  // If a loader has stated it.
   std::string beside;                    // The dataset whose holders it was told to share. May be empty.
+  std::string expression;                // If it is derived,
+  std::vector<DatasetId> inputs;         // and from these.
   bool operator==(const Dataset&) const = default;
 };
 
@@ -32,6 +34,7 @@ struct DatasetState {
 
 constexpr uint32_t kMaxTimesteps = 100'000;
 constexpr size_t kMaxLabelLength = 256;
+constexpr int kMaxInputs = 8, kMaxExpressionBytes = 1000;
 
 // Throws a Fault that names the field.
 void validate(const Dataset& dataset);
@@ -40,6 +43,7 @@ void validate(const Dataset& dataset);
 void require_same_grid(const Dataset& one, const Dataset& other);
 
 // For the names of datasets and users: 1 to 128 letters, digits, '.', '_' or '-', the first a letter or a digit.
+bool is_valid_name(std::string_view name);
 void validate_name(const std::string& name);
 
 }  // namespace dlvr

@@ -32,7 +32,7 @@ Conversion conversion_from_json(const JsonField& field) {
 Dataset dataset_from_json(const std::string& name, const Json& json) {
   const JsonField field(json);
   field.allow_only({"name", "shape", "block", "timesteps", "origin", "spacing", "field", "units", "length_units",
-                    "time_units", "times", "conversion", "beside", "id", "ready"});
+                    "time_units", "times", "conversion", "beside", "expression", "inputs", "id", "ready"});
   if (const auto stated = field.find("name"); stated && stated->text() != name) {
     stated->refuse("must be the name in the URL");
   }
@@ -52,6 +52,10 @@ Dataset dataset_from_json(const std::string& name, const Json& json) {
   }
   if (const auto conversion = field.find("conversion")) dataset.conversion = conversion_from_json(*conversion);
   if (const auto beside = field.find("beside")) dataset.beside = beside->text();
+  if (const auto expression = field.find("expression")) {
+    dataset.expression = expression->text();
+    for (const JsonField& id : field["inputs"].items()) dataset.inputs.push_back(dataset_id_from_json(id));
+  }
   validate(dataset);
   return dataset;
 }
@@ -83,6 +87,8 @@ Json to_json(const Dataset& dataset) {
                {"time_units", dataset.time_units},
                {"times", dataset.times}};
   if (!dataset.beside.empty()) json["beside"] = dataset.beside;
+  if (!dataset.expression.empty()) json.update({{"expression", dataset.expression}, {"inputs", Json::array()}});
+  for (const DatasetId id : dataset.inputs) json["inputs"].push_back(id_text(id));
   if (const auto& conversion = dataset.conversion) {
     json["conversion"] = {{"field", conversion->field},
                           {"units", conversion->units},

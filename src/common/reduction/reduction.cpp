@@ -40,6 +40,8 @@ void validate(const wire::Reduction& reduction) {
   require_wire(reduction.low_size() == 3 && reduction.high_size() == 3, "box");
   require_wire(box_of(reduction).lies_in(from_wire(reduction.geometry())), "box");
   require_wire(fields >= 1 && fields <= kMaxReducedFields && std::cmp_less(reduction.weight(), fields), "field");
+  require_wire(reduction.formulas().empty() || reduction.formulas_size() == fields, "list of formulas");
+  for (const wire::Formula& formula : reduction.formulas()) validate(formula, kMaxInputs);
   for (const wire::ValueRange& range : reduction.ranges())
     require_wire(range.low() >= -FLT_MAX && range.high() <= FLT_MAX, "range");
   for (const wire::BinAxis& axis : reduction.axes()) validate(axis, fields);
@@ -50,6 +52,16 @@ void validate(const wire::Reduction& reduction) {
   if (!reduction.has_sphere()) return;
   validate(reduction.sphere(), fields);
   require_wire(reduction.sphere().by() == wire::BinAxis::RADIUS && reduction.sphere().edges_size() == 2, "sphere");
+}
+
+int input_count(const wire::Reduction& reduction) {
+  int inputs = reduction.formulas().empty() ? reduction.ranges_size() : 1;
+  for (const wire::Formula& formula : reduction.formulas()) {
+    for (const wire::Formula::Step& step : formula.steps()) {
+      if (step.operation() == wire::Formula::INPUT) inputs = std::max(inputs, step.index() + 1);
+    }
+  }
+  return inputs;
 }
 
 size_t bin_count(const wire::Reduction& reduction) {

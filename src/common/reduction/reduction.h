@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/protocol/reduction.pb.h"
+#include "common/reduction/formula.h"
 #include "common/volume/level_box.h"
 
 namespace dlvr {
@@ -18,6 +19,7 @@ constexpr size_t kMostSentTotalsBytes = 32 << 10;
 // Throws the Fault for a malformed message.
 void validate(const wire::Reduction& reduction);
 
+int input_count(const wire::Reduction& reduction);
 size_t bin_count(const wire::Reduction& reduction);
 LevelBox box_of(const wire::Reduction& reduction);
 

@@ -18,6 +18,7 @@
 #include "gateway/cluster/status.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recovery.h"
+#include "gateway/reduce/deriving.h"
 #include "gateway/reduce/reducing.h"
 #include "gateway/repair/attendance_clerk.h"
 #include "gateway/repair/director.h"
@@ -376,6 +377,17 @@ Async<std::string> Keeper::read_box(BlockPath path, LevelBox box, std::function<
 Async<std::string> Keeper::reduce(const ReductionRequest& request, const ReductionHooks& hooks) {
   co_await parts_->lease.require();
   co_return co_await dlvr::reduce(parts_->context, request, hooks);
+}
+
+Async<void> Keeper::derive(BlockPath path, const wire::Formula& formula, Permit permit,
+                           std::function<Async<>(double)> tick) {
+  const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
+  const UploadTarget target{dataset, path.timestep, std::move(permit)};
+  const auto all = std::views::iota(BlockId{0}, target.geometry().block_count());
+  std::vector<BlockId> blocks(all.begin(), all.end());
+  co_await require_not_forgotten(parts_->context, parts_->recovery, target, std::move(blocks));
+  co_await derive_timestep(parts_->context, parts_->layouts, target, formula, std::move(tick));
+  co_await parts_->read_summaries_if_complete(target.key());
 }
 
 Async<std::vector<BlockHolder>> Keeper::block_holders(BlockPath path) {

@@ -26,6 +26,9 @@ class Node;
 struct RecoveryReport;
 struct ReductionHooks;
 struct ReductionRequest;
+namespace wire {
+class Formula;
+}  // namespace wire
 
 // Names a block, or with its first fields a dataset or a timestep.
 struct BlockPath {
@@ -90,6 +93,8 @@ class Keeper {
   Async<std::string> read_box(BlockPath path, LevelBox box, std::function<void()> still_wanted);
   // See gateway/reduce/reducing.h.
   Async<std::string> reduce(const ReductionRequest& request, const ReductionHooks& hooks);
+  // See gateway/reduce/deriving.h.
+  Async<void> derive(BlockPath path, const wire::Formula& formula, Permit permit, std::function<Async<>(double)> tick);
 
   // The bodies and answers are the messages of common/protocol/ingest.proto.
   Async<std::string> plan_ingest(std::string body, Permit permit);

@@ -1,7 +1,6 @@
 #include "gateway/api/reduction_route.h"
 
 #include "gateway/api/caller.h"
-#include "gateway/reduce/reduction_hooks.h"
 #include "gateway/reduce/request.h"
 
 namespace dlvr {
@@ -23,7 +22,28 @@ Async<std::shared_ptr<const void>> room_for_result(BlockTraffic& traffic, std::s
   co_return std::make_shared<std::pair<BlockTraffic::Transfer, FairShare::Share>>(std::move(transfer), std::move(turn));
 }
 
+Async<> tell_progress(Call& call, std::shared_ptr<Time> due, double done) {
+  call.require_wanted();
+  if (Clock::now() < *due) co_return;
+  *due = Clock::now() + kProgressPeriod;
+  const Json progress = {{"status", "running"}, {"done", done}};
+  co_await call.send_line(dump(progress) + '\n');
+}
+
 }  // namespace
+
+ReductionHooks hooks_for(Call& call, bool wants_progress) {
+  const auto due = std::make_shared<Time>(wants_progress ? call.arrived + kProgressPeriod : Time::max());
+  return {.tick = std::bind_front(tell_progress, std::ref(call), due),
+          .room = std::bind_front(room_for_result, std::ref(call.api.blocks), call.sharer())};
+}
+
+Async<FairShare::Share> turn_to_reduce(Call& call, const ReductionHooks& hooks) {
+  FairShare::Share turn;
+  while (!(turn = co_await call.api.blocks.turn_to_reduce(call.sharer(), Clock::now() + kProgressPeriod)))
+    co_await hooks.tick(0);
+  co_return turn;
+}
 
 Async<Answer> post_reduction(Call& call) {
   ApiContext& api = call.api;
@@ -31,15 +51,7 @@ Async<Answer> post_reduction(Call& call) {
   const auto parse = [&] { return ReductionRequest(parse_json(call.body, "the request")); };
   const ReductionRequest request = co_await call.off_loop(parse);
 
-  Time progress_due = call.arrived + kProgressPeriod;
-  ReductionHooks hooks;
-  hooks.tick = [&](double done) -> Async<> {
-    call.require_wanted();
-    if (!request.wants_progress || Clock::now() < progress_due) co_return;
-    progress_due = Clock::now() + kProgressPeriod;
-    const Json progress = {{"status", "running"}, {"done", done}};
-    co_await call.send_line(dump(progress) + '\n');
-  };
+  ReductionHooks hooks = hooks_for(call, request.wants_progress);
   hooks.send = [&](std::string line) -> Async<> {
     co_await api.keeper.require_lease();
     co_await api.keeper.confirm(call.permit);
@@ -48,11 +60,7 @@ Async<Answer> post_reduction(Call& call) {
     co_await call.send_line(std::move(line));
     if (charge.read_on_at > Clock::now()) co_await sleep_for(charge.read_on_at - Clock::now());
   };
-  hooks.room = std::bind_front(room_for_result, std::ref(api.blocks), call.sharer());
-
-  FairShare::Share turn;
-  while (!(turn = co_await api.blocks.turn_to_reduce(call.sharer(), Clock::now() + kProgressPeriod)))
-    co_await hooks.tick(0);
+  const FairShare::Share turn = co_await turn_to_reduce(call, hooks);
   std::string last = co_await api.keeper.reduce(request, hooks);
   if (last.size() > kLargeLineBytes) co_await hooks.send(std::exchange(last, {}));
   co_await api.keeper.confirm(call.permit);

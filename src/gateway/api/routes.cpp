@@ -11,6 +11,7 @@
 #include "common/protocol/dataset_json.h"
 #include "common/protocol/recovery_report.h"
 #include "gateway/api/caller.h"
+#include "gateway/api/derivation_route.h"
 #include "gateway/api/look_routes.h"
 #include "gateway/api/posted_frame.h"
 #include "gateway/api/reduction_route.h"
@@ -294,6 +295,7 @@ constexpr Route kRoutes[] = {
     {"PUT", "/v1/datasets/*", Rights::write, Body::other, change<put_dataset>},
     {"DELETE", "/v1/datasets/*", Rights::admin, Body::none, change<delete_dataset>},
     {"POST", "/v1/datasets/*/timesteps", Rights::write, Body::other, change<append_timesteps>},
+    {"POST", "/v1/datasets/*/derive", Rights::write, Body::other, post_derivation},
     {"GET", "/v1/datasets/*/timesteps/*", Rights::read, Body::none, get_timestep},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, put_block},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*/to/*", Rights::write, Body::block, put_block},

@@ -16,23 +16,22 @@ constexpr Duration kLookAgain = 100ms;
 
 }  // namespace
 
-ReplicaWriter::ReplicaWriter(Context& context, wire::PutBlocks put, Attachment voxels, const Replicas& wished,
-                             uint64_t seed)
-    : context_(context), put_(std::move(put)), voxels_(std::move(voxels)), wished_(wished), seed_(seed) {}
+ReplicaWriter::ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& wished, uint64_t seed)
+    : context_(context), put_(std::move(put)), bytes_(bytes), wished_(wished), seed_(seed) {}
 
 Async<Replicas> ReplicaWriter::spread() {
   moved_ = Clock::now();
   for (Time hope_ends = Clock::now() + kReturnPatience;;) {
     const Time now = Clock::now();
     note_progress(now);
-    if (now >= moved_ + transfer_time(voxels_.size())) throw too_few_holders();
+    if (now >= moved_ + transfer_time(bytes_)) throw too_few_holders();
     if (const std::optional<Replicas> replicas = usable_replicas(wished_, stored_, seed_)) co_return *replicas;
     if (const std::optional<Replicas> replicas = usable_replicas(wished_, promising(now), seed_)) {
       for (const HolderId holder : *replicas) start(holder, now);
     } else if (now >= hope_ends && std::ranges::none_of(puts_, [](auto& put) { return put.second.is_under_way(); })) {
       throw too_few_holders();
     } else {
-      context_.roster.recheck_room(voxels_.size());
+      context_.roster.recheck_room(bytes_);
     }
     co_await changed_.wait(now + kLookAgain);
   }
@@ -56,8 +55,8 @@ void ReplicaWriter::note_progress(Time now) {
 }
 
 std::vector<Candidate> ReplicaWriter::promising(Time now) const {
-  const Duration patience = kLivePatience + from_seconds(voxels_.size() / kPatientBytesPerSecond);
-  std::vector<Candidate> holders = context_.roster.candidates(voxels_.size());
+  const Duration patience = kLivePatience + from_seconds(bytes_ / kPatientBytesPerSecond);
+  std::vector<Candidate> holders = context_.roster.candidates(bytes_);
   std::erase_if(holders, [&](const Candidate& holder) {
     const auto put = puts_.find(holder.id);
     if (put == puts_.end()) return false;
@@ -67,7 +66,7 @@ std::vector<Candidate> ReplicaWriter::promising(Time now) const {
   holders.insert(holders.end(), stored_.begin(), stored_.end());
   // Only when there is nobody else does a holder that failed get another try.
   if (spans_three_groups(holders)) return holders;
-  for (const Candidate& holder : context_.roster.candidates(voxels_.size())) {
+  for (const Candidate& holder : context_.roster.candidates(bytes_)) {
     const auto put = puts_.find(holder.id);
     if (put == puts_.end() || put->second.state != Put::failed) continue;
     if (now - put->second.since > kRetryPause && retries_left_ > 0) holders.push_back(holder);
@@ -86,9 +85,8 @@ void ReplicaWriter::start(HolderId holder, Time now) {
 Async<> ReplicaWriter::send(std::shared_ptr<ReplicaWriter> self, HolderId holder) {
   Roster& roster = self->context_.roster;
   try {
-    const Duration timeout = transfer_time(self->voxels_.size());
-    const auto reply = co_await roster.call<wire::Stored>(holder, self->put_, Lane::bulk, timeout, self->voxels_);
-    roster.note_stored(holder, reply.message.room_bytes());
+    const uint64_t room_bytes = co_await self->put_(holder);
+    roster.note_stored(holder, room_bytes);
     self->stored_.push_back({holder, roster.find(holder)->group, roster.find(holder)->speed()});
     self->puts_[holder].state = Put::stored;
   } catch (const Fault& fault) {

@@ -10,8 +10,11 @@ namespace dlvr {
 // Puts one cube's blocks on holders until three in three groups have them. Puts that it no longer needs run on.
 class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
  public:
+  // Has a holder store them, and gives the room that it has left. It must own what it captures.
+  using PutOn = std::function<Async<uint64_t>(HolderId)>;
+
   // `seed` draws the substitutes for those of `wished` that fail or dawdle.
-  ReplicaWriter(Context& context, wire::PutBlocks put, Attachment voxels, const Replicas& wished, uint64_t seed);
+  ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& wished, uint64_t seed);
 
   // Throws too_few_holders().
   Async<Replicas> spread();
@@ -34,8 +37,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   static Async<> send(std::shared_ptr<ReplicaWriter> self, HolderId holder);
 
   Context& context_;
-  wire::PutBlocks put_;
-  Attachment voxels_;
+  PutOn put_;
+  size_t bytes_;
   Replicas wished_;
   uint64_t seed_;
   Time moved_;  // When any of its puts last did.

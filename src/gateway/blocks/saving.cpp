@@ -66,6 +66,11 @@ void require_no_other_content(const BlockTable& block_table, const BlockBatch& b
   }
 }
 
+Async<uint64_t> put_on(Roster& roster, wire::PutBlocks put, Attachment voxels, HolderId holder) {
+  const auto reply = co_await roster.call<wire::Stored>(holder, put, Lane::bulk, transfer_time(voxels.size()), voxels);
+  co_return reply.message.room_bytes();
+}
+
 Async<> save_cube(Context& context, const UploadTarget& target, PreparedBlocks prepared, Replicas wished) {
   BlockBatch& batch = prepared.batch;
   std::vector<BlockChange> changes;
@@ -74,8 +79,16 @@ Async<> save_cube(Context& context, const UploadTarget& target, PreparedBlocks p
     changes.push_back({.block = packed.block, .fingerprint = packed.fingerprint, .summary = packed.summary});
   }
   const uint64_t seed = seed_of(target.key(), prepared.cube);
-  const auto replica_writer = std::make_shared<ReplicaWriter>(context, std::move(batch.put),
-                                                              Attachment::of(std::move(batch.voxels)), wished, seed);
+  const Attachment voxels = Attachment::of(std::move(batch.voxels));
+  const auto put = std::bind_front(put_on, std::ref(context.roster), std::move(batch.put), voxels);
+  co_await spread_and_record(
+      context, target, std::make_shared<ReplicaWriter>(context, put, voxels.size(), wished, seed), std::move(changes));
+}
+
+}  // namespace
+
+Async<> spread_and_record(Context& context, const UploadTarget& target, std::shared_ptr<ReplicaWriter> replica_writer,
+                          std::vector<BlockChange> changes) {
   while (!changes.empty()) {
     const Replicas replicas = co_await replica_writer->spread();
     for (BlockChange& change : changes) change.replicas = replicas;
@@ -89,8 +102,6 @@ Async<> save_cube(Context& context, const UploadTarget& target, PreparedBlocks p
     changes = std::move(unrecorded);
   }
 }
-
-}  // namespace
 
 size_t upload_bytes(const Geometry& geometry, BlockId first, BlockId last) {
   return geometry.voxels_of(blocks_between(geometry, first, last), 0, kUploadMargin).count() * sizeof(float);

@@ -18,4 +18,10 @@ std::vector<BlockId> uploaded_blocks(const Geometry& geometry, BlockId first, Bl
 Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, BlockId first, BlockId last,
                     std::string upload);
 
+class ReplicaWriter;
+
+// The end of saving a cube, however its holders come by its blocks.
+Async<> spread_and_record(Context& context, const UploadTarget& target, std::shared_ptr<ReplicaWriter> replica_writer,
+                          std::vector<BlockChange> changes);
+
 }  // namespace dlvr

@@ -136,7 +136,7 @@ class Round {
       if (!mailbox_->arrivals.empty()) {
         Arrival arrival = std::move(mailbox_->arrivals.front());
         mailbox_->arrivals.pop_front();
-        if (settle(arrival)) co_await job_.take(std::move(arrival.answer.attachment));
+        if (settle(arrival)) co_await job_.take(std::move(arrival.answer));
       } else if (dealer_->batches_out() > 0) {
         co_await mailbox_->changed.wait(next_look);
       }

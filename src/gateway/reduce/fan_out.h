@@ -8,14 +8,14 @@
 namespace dlvr {
 
 struct FanOut {
-  std::vector<DatasetPtr> datasets;  // One for each of the reduction's fields.
+  std::vector<DatasetPtr> datasets;  // One for each of the reduction's inputs.
   uint32_t timestep = 0;
   const wire::Reduction& reduction;  // `take` may change it for the batches that follow.
   std::vector<BlockId> blocks;       // Rising.
   Duration patience;                 // How long to go on trying while no block can be had.
 
   // The result of some blocks, in no particular order. Calls do not overlap.
-  std::function<Async<>(Attachment)> take;
+  std::function<Async<>(Parcel<wire::Reduced>)> take;
   // Gets how many blocks are done, several times a second. It throws to end the work.
   std::function<Async<>(size_t)> tick;
   RoomForResult room;

@@ -78,8 +78,9 @@ class Reducer {
       if (reduction.has_columns()) {
         co_await send_parts(reduction, timestep, missing);
       } else {
-        totals = co_await pass<Totals>(reduction, datasets_, timestep, missing);
+        totals = co_await pass<Totals>(reduction, request_.fields, timestep, missing);
       }
+      for (const auto& [field, largest] : std::exchange(largest_, {})) require_float_range(field, largest);
       const auto write = [&] {
         Json json = reduction.has_columns() ? projection_json(reduction) : to_json(request_, reduction, totals);
         std::ranges::sort(missing);
@@ -100,7 +101,12 @@ class Reducer {
     timesteps_ = request_.timesteps;
     const uint32_t last = timesteps_.empty() ? 0 : std::ranges::max(timesteps_);
     if (request_.dataset_id || (timesteps_.empty() && request_.is_series)) co_await context_.catalog.try_catch_up();
-    for (const std::string& name : request_.datasets) {
+    for (const std::string& name : request_.inputs.hyphenated) {
+      if (!context_.catalog.directory().datasets.contains(name)) continue;
+      throw Fault(FaultKind::bad_input, "bad_request",
+                  fmt::format("write `{}` for that dataset, or put spaces around a minus", name));
+    }
+    for (const std::string& name : request_.inputs.names) {
       const std::optional<DatasetId> id = datasets_.empty() ? request_.dataset_id : std::nullopt;
       datasets_.push_back(co_await find_same_dataset(context_, name, id, last));
     }
@@ -124,8 +130,9 @@ class Reducer {
 
   // Over all the timesteps, so that they share their edges.
   Async<std::array<double, 2>> extremes_of(const ReductionRequest::Bins& bins, wire::Reduction reduction) {
-    std::vector<DatasetPtr> datasets = datasets_;
-    std::swap(datasets[0], datasets[bins.axis.field()]);
+    std::vector<std::string> fields = request_.fields;
+    std::swap(fields[0], fields[bins.axis.field()]);
+    reduction.mutable_formulas()->SwapElements(0, static_cast<int>(bins.axis.field()));
     reduction.mutable_ranges()->SwapElements(0, static_cast<int>(bins.axis.field()));
     if (bins.is_log) reduction.mutable_ranges(0)->set_low(std::max(reduction.ranges(0).low(), FLT_TRUE_MIN));
     reduction.set_kind(wire::Reduction::EXTREMES);
@@ -134,7 +141,7 @@ class Reducer {
     reduction.mutable_found()->set_high(-HUGE_VALF);
     for (const uint32_t timestep : timesteps_) {
       std::vector<BlockId> missing;
-      co_await pass<Totals>(reduction, datasets, timestep, missing);
+      co_await pass<Totals>(reduction, fields, timestep, missing);
     }
     co_return std::array<double, 2>{reduction.found().low(), reduction.found().high()};
   }
@@ -142,7 +149,7 @@ class Reducer {
   Async<> send_parts(const wire::Reduction& whole, uint32_t timestep, std::vector<BlockId>& missing) {
     for (size_t number = 0; number < part_count(whole); ++number) {
       wire::Reduction part = part_of(whole, number);
-      ColumnTotals totals = co_await pass<ColumnTotals>(part, datasets_, timestep, missing);
+      ColumnTotals totals = co_await pass<ColumnTotals>(part, request_.fields, timestep, missing);
       const auto write = [&] { return part_line(whole, part, std::exchange(totals, {}), timestep); };
       std::string line = co_await off_loop_if_large(totals.size(), write);
       co_await hooks_.send(std::move(line));
@@ -151,9 +158,9 @@ class Reducer {
 
   // Reads each block once. Adds to `missing` those that it may go without.
   template <class Sums>
-  Async<Sums> pass(wire::Reduction& reduction, const std::vector<DatasetPtr>& datasets, uint32_t timestep,
+  Async<Sums> pass(wire::Reduction& reduction, const std::vector<std::string>& fields, uint32_t timestep,
                    std::vector<BlockId>& missing) {
-    FanOut job{datasets, timestep, reduction, {}, request_.allows_missing ? kPatienceIfAllowed : kPatience};
+    FanOut job{datasets_, timestep, reduction, {}, request_.allows_missing ? kPatienceIfAllowed : kPatience};
     const auto begin = [&] {
       job.blocks = blocks_to_reduce(reduction);
       return Sums(reduction);
@@ -161,7 +168,13 @@ class Reducer {
     const size_t size = reduction.has_columns() ? SIZE_MAX : bin_count(reduction) + geometry().block_count();
     Sums totals = co_await off_loop_if_large(size, begin);
     job.room = hooks_.room;
-    job.take = [&](Attachment packed) -> Async<> {
+    job.take = [&](Parcel<wire::Reduced> answer) -> Async<> {
+      for (int n = 0; n < std::min<int>(answer.message.largest_size(), fields.size()); ++n) {
+        double& largest = largest_[fields[n]];
+        largest = std::max(largest, answer.message.largest(n));
+        if (largest > 1) require_float_range(fields[n], largest);
+      }
+      const Attachment& packed = answer.attachment;
       const auto add = [&] { totals.add_packed(packed.bytes()); };
       co_await off_loop_if_large(packed.size() / kPackedBytesPerBin, add);
       note_extremes(totals, reduction);
@@ -175,7 +188,7 @@ class Reducer {
     if (!left.empty() && !request_.allows_missing) throw no_live_copy(timestep, left);
     missing.insert(missing.end(), left.begin(), left.end());
     // What has been deleted meanwhile is not shown.
-    for (const DatasetPtr& dataset : datasets)
+    for (const DatasetPtr& dataset : datasets_)
       co_await find_same_dataset(context_, dataset->description.name, dataset->id, timestep);
     ++passes_done_;
     co_return totals;
@@ -186,12 +199,14 @@ class Reducer {
   std::string line_for(Json json, uint32_t timestep) const {
     const Dataset& dataset = datasets_[0]->description;
     json.update({{"status", "ok"},
-                 {"dataset", dataset.name},
+                 {"dataset", request_.fields[0]},
+                 {"inputs", request_.inputs.names},
                  {"dataset_id", id_text(datasets_[0]->id)},
                  {"timestep", timestep},
                  {"time", timestep < dataset.times.size() ? Json(dataset.times[timestep]) : Json()},
                  {"length_units", dataset.length_units},
                  {"time_units", dataset.time_units}});
+    for (const std::string& field : request_.fields) json["units"][field] = "";
     for (const DatasetPtr& field : datasets_) json["units"][field->description.name] = field->description.units;
     return dump(json) + '\n';
   }
@@ -201,6 +216,7 @@ class Reducer {
   const ReductionHooks& hooks_;
   std::vector<DatasetPtr> datasets_;
   std::vector<uint32_t> timesteps_;
+  std::map<std::string, double> largest_;  // By expression, in this timestep.
   size_t passes_ = 1;
   double passes_done_ = 0;
 };

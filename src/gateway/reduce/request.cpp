@@ -36,15 +36,6 @@ bool rises(const google::protobuf::RepeatedField<double>& edges) {
          std::ranges::adjacent_find(edges, [](double a, double b) { return !(a < b); }) == edges.end();
 }
 
-std::vector<uint32_t> timesteps_of(const JsonField& field) {
-  std::vector<uint32_t> timesteps;
-  if (field.json() == "all") return timesteps;
-  if (!field.json().is_array()) field.refuse("must be a list of timesteps, or \"all\"");
-  for (const JsonField& timestep : field.items(1, kMaxTimesteps))
-    timesteps.push_back(timestep.integer(0, kMaxTimesteps));
-  return timesteps;
-}
-
 Box bounds_of(const JsonField& field) {
   field.allow_only({"min", "max"});
   const auto min = field.find("min"), max = field.find("max");
@@ -76,6 +67,15 @@ std::array<double, 2> reach_of(const wire::BinAxis& axis, const wire::Reduction&
 }
 
 }  // namespace
+
+std::vector<uint32_t> timesteps_of(const JsonField& field) {
+  std::vector<uint32_t> timesteps;
+  if (field.json() == "all") return timesteps;
+  if (!field.json().is_array()) field.refuse("must be a list of timesteps, or \"all\"");
+  for (const JsonField& timestep : field.items(1, kMaxTimesteps))
+    timesteps.push_back(timestep.integer(0, kMaxTimesteps));
+  return timesteps;
+}
 
 ReductionRequest::ReductionRequest(const Json& json) {
   const JsonField request(json);
@@ -115,16 +115,17 @@ ReductionRequest::ReductionRequest(const Json& json) {
 }
 
 uint32_t ReductionRequest::field_named(const JsonField& name) {
-  const auto found = std::ranges::find(datasets, name.text());
-  if (found != datasets.end()) return found - datasets.begin();
-  if (datasets.size() == kMaxReducedFields)
-    name.refuse(fmt::format("is one dataset too many: a reduction may read {}", kMaxReducedFields));
-  validate_name(name.text());
-  datasets.push_back(name.text());
+  const auto found = std::ranges::find(fields, name.text());
+  if (found != fields.end()) return found - fields.begin();
+  if (fields.size() == kMaxReducedFields)
+    name.refuse(fmt::format("is one too many: a reduction may have {} datasets or expressions", kMaxReducedFields));
+  *reduction.add_formulas() = parse_formula(name, inputs);
+  if (inputs.names.empty()) name.refuse("must read a dataset");
+  fields.push_back(name.text());
   wire::ValueRange& range = *reduction.add_ranges();
   range.set_low(-FLT_MAX);
   range.set_high(FLT_MAX);
-  return datasets.size() - 1;
+  return fields.size() - 1;
 }
 
 void ReductionRequest::read_columns(const JsonField& request) {
@@ -191,11 +192,7 @@ ReductionRequest::Bins ReductionRequest::read_bins(const JsonField& entry) {
 
 wire::Reduction placed(const ReductionRequest& request, std::span<const Dataset* const> datasets) {
   const Geometry& geometry = datasets[0]->geometry;
-  for (const Dataset* other : datasets) {
-    if (other->geometry == geometry) continue;
-    throw bad_request(fmt::format(R"(the datasets "{}" and "{}" must have the same shape, block, origin and spacing)",
-                                  datasets[0]->name, other->name));
-  }
+  for (const Dataset* other : datasets) require_same_grid(*datasets[0], *other);
   wire::Reduction reduction = request.reduction;
   *reduction.mutable_geometry() = to_wire(geometry);
   const auto level = static_cast<Level>(reduction.level());

@@ -24,7 +24,8 @@ struct ReductionRequest {
   explicit ReductionRequest(const Json& json);
 
   Kind kind = Kind::statistics;
-  std::vector<std::string> datasets;  // By field.
+  std::vector<std::string> fields;  // Each is a dataset's name, or an expression.
+  FormulaInputs inputs;
   std::optional<DatasetId> dataset_id;
   std::vector<uint32_t> timesteps;  // If none, all that are ready, or the first.
   bool is_series = false, allows_missing = false, wants_progress = false;
@@ -39,6 +40,9 @@ struct ReductionRequest {
   void read_where(const JsonField& where);
   Bins read_bins(const JsonField& entry);
 };
+
+// Empty for "all".
+std::vector<uint32_t> timesteps_of(const JsonField& field);
 
 // Fills in the geometry and the box. Throws a bad_input Fault if the datasets' grids differ, or no voxel is in the box.
 wire::Reduction placed(const ReductionRequest& request, std::span<const Dataset* const> datasets);

@@ -32,7 +32,7 @@ Json by_bin(const wire::Reduction& reduction, std::span<const BinSums> bins, Get
 Json to_json(const ReductionRequest& request, const wire::BinAxis& axis) {
   Json json = {{"by", std::array{"x", "y", "z", "radius", "value"}[axis.by()]},
                {"edges", std::vector(axis.edges().begin(), axis.edges().end())}};
-  if (axis.by() == wire::BinAxis::VALUE) json["dataset"] = request.datasets[axis.field()];
+  if (axis.by() == wire::BinAxis::VALUE) json["dataset"] = request.fields[axis.field()];
   if (axis.by() == wire::BinAxis::RADIUS) json["centre"] = std::vector(axis.centre().begin(), axis.centre().end());
   return json;
 }

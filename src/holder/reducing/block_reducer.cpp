@@ -3,11 +3,12 @@
 #include <cfloat>
 
 #include "common/protocol/convert.h"
+#include "holder/reducing/evaluator.h"
 
 namespace dlvr {
 namespace {
 
-constexpr size_t kTilesPerPace = 256;
+constexpr size_t kStepsPerPace = 256;  // Of a formula, for one tile.
 constexpr size_t kCellsPerBin = 4, kMostBinsWithCells = 4096;
 // A tile that meets no more bins is summed once for each, in vectors. Otherwise its voxels go to theirs one by one.
 constexpr int kFewBins = 10;
@@ -44,10 +45,16 @@ void leave_out_around(const IndexBox& part, const IndexBox& tile, float* values)
 ReductionPlan::ReductionPlan(const wire::Reduction& reduction)
     : geometry((validate(reduction), from_wire(reduction.geometry()))),
       box(box_of(reduction)),
+      formulas(reduction.formulas().begin(), reduction.formulas().end()),
+      inputs(input_count(reduction)),
       bins(bin_count(reduction)),
       with_moments(reduction.kind() != wire::Reduction::COUNTS),
       with_places(reduction.kind() == wire::Reduction::MOMENTS && reduction.axes().empty()) {
   for (const wire::ValueRange& range : reduction.ranges()) ranges.push_back({range.low(), range.high()});
+  for (int field = 0; field < reduction.ranges_size(); ++field) {
+    if (reduction.formulas().empty()) formulas.push_back(bare_formula(field));
+    is_plain &= bare_input(formulas[field]) == field;
+  }
   if (reduction.has_columns()) columns.emplace(reduction);
   if (reduction.has_weight()) weight = reduction.weight();
   if (reduction.has_sphere()) axes.emplace_back(PlaceBins(geometry, box.level, reduction.sphere()));
@@ -64,6 +71,7 @@ ReductionPlan::ReductionPlan(const wire::Reduction& reduction)
 struct BlockReducer::Scratch {
   std::array<TileArray<float>, kMaxReducedFields> fields;
   TileArray<int32_t> slots, bins;
+  std::array<TileArray<float>, kMaxInputs> inputs;
 };
 
 BlockReducer::BlockReducer(const ReductionPlan& plan)
@@ -82,12 +90,14 @@ BlockReducer::BlockReducer(const ReductionPlan& plan)
 
 BlockReducer::~BlockReducer() = default;
 
-std::optional<BlockReducer::Slots> BlockReducer::slots_of(const IndexBox& part, std::span<const TileSet> fields,
+std::optional<BlockReducer::Slots> BlockReducer::slots_of(const IndexBox& part, std::span<const TileSet> inputs,
                                                           size_t tile) const {
   if (part.count() == 0 || (patch_ && !patch_->sees(part))) return std::nullopt;
   std::array<TileRange, kMaxReducedFields> ranges{};
-  for (size_t field = 0; field < fields.size(); ++field) {
-    const TileRange held = fields[field].index().entries()[tile].range, wanted = plan_.ranges[field];
+  for (size_t field = 0; field < plan_.ranges.size(); ++field) {
+    const std::optional<int> input = bare_input(plan_.formulas[field]);
+    const TileRange held = input ? inputs[*input].index().entries()[tile].range : TileRange{-FLT_MAX, FLT_MAX};
+    const TileRange wanted = plan_.ranges[field];
     ranges[field] = {std::max(wanted.low, held.low), std::min(wanted.high, held.high)};
     if (ranges[field].low > ranges[field].high) return std::nullopt;
   }
@@ -102,34 +112,53 @@ std::optional<BlockReducer::Slots> BlockReducer::slots_of(const IndexBox& part, 
   return slots;
 }
 
-std::vector<bool> BlockReducer::choose(BlockId block, std::span<const TileSet> fields) const {
-  const TileGrid& grid = fields[0].index().grid();
+std::vector<bool> BlockReducer::choose(BlockId block, std::span<const TileSet> inputs) const {
+  const TileGrid& grid = inputs[0].index().grid();
   const IndexBox own = plan_.box.part_in(plan_.geometry, block).voxels;
   std::vector<bool> chosen(grid.size());
   for (size_t tile = 0; tile < grid.size(); ++tile)
-    chosen[tile] = slots_of(overlap(grid.voxels_of(grid.tiles().at(tile)), own), fields, tile).has_value();
+    chosen[tile] = slots_of(overlap(grid.voxels_of(grid.tiles().at(tile)), own), inputs, tile).has_value();
   return chosen;
 }
 
-void BlockReducer::reduce(BlockId block, std::span<const TileSet> fields, const std::vector<bool>& chosen,
+void BlockReducer::reduce(BlockId block, std::span<const TileSet> inputs, const std::vector<bool>& chosen,
                           const std::function<void()>& pace) {
-  const TileGrid& grid = fields[0].index().grid();
+  const TileGrid& grid = inputs[0].index().grid();
   const IndexBox own = plan_.box.part_in(plan_.geometry, block).voxels;
   if (patch_) patch_->begin(own);
-  for (size_t tile = 0, decoded = 0; tile < grid.size(); ++tile) {
+  for (size_t tile = 0, steps = 0; tile < grid.size(); ++tile) {
     const IndexBox voxels = grid.voxels_of(grid.tiles().at(tile)), part = overlap(voxels, own);
-    const std::optional<Slots> slots = chosen[tile] ? slots_of(part, fields, tile) : std::nullopt;
+    const std::optional<Slots> slots = chosen[tile] ? slots_of(part, inputs, tile) : std::nullopt;
     if (!slots) continue;
-    for (size_t field = 0; field < fields.size(); ++field) {
-      fields[field].decode_exactly(tile, scratch_->fields[field].data());
-      if (++decoded % kTilesPerPace == 0) pace();
+    for (size_t input = 0; input < inputs.size(); ++input) {
+      inputs[input].decode_exactly(tile, (plan_.is_plain ? scratch_->fields[input] : scratch_->inputs[input]).data());
+    }
+    if (!plan_.is_plain) derive_fields(voxels);
+    for (const wire::Formula& formula : plan_.formulas) steps += formula.steps_size();
+    if (steps >= kStepsPerPace) {
+      pace();
+      steps = 0;
     }
     reduce_tile(voxels, part, *slots);
   }
 }
 
+void BlockReducer::derive_fields(const IndexBox& tile) {
+  std::array<const float*, kMaxInputs> inputs{};
+  std::ranges::transform(scratch_->inputs, inputs.begin(), [](const auto& values) { return values.data(); });
+  for (size_t field = 0; field < plan_.formulas.size(); ++field) {
+    float* const values = scratch_->fields[field].data();
+    if (const std::optional<int> input = bare_input(plan_.formulas[field])) {
+      std::copy_n(inputs[*input], tile.count(), values);
+    } else {
+      const double largest = evaluate(plan_.formulas[field], plan_.geometry, {plan_.box.level, tile}, inputs, values);
+      largest_[field] = std::max(largest_[field], largest);
+    }
+  }
+}
+
 void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const Slots& slots) {
-  auto& [fields, voxel_slots, voxel_bins] = *scratch_;
+  auto& [fields, voxel_slots, voxel_bins, inputs] = *scratch_;
   float* const values = fields[0].data();
   const auto voxels = static_cast<int>(tile.count()), count = (voxels + kSumLanes - 1) / kSumLanes * kSumLanes;
   leave_out_around(part, tile, values);

@@ -20,7 +20,10 @@ struct ReductionPlan {
 
   Geometry geometry;
   LevelBox box;
-  std::vector<TileRange> ranges;  // By field.
+  std::vector<TileRange> ranges;        // By field.
+  std::vector<wire::Formula> formulas;  // Likewise.
+  size_t inputs;
+  bool is_plain = true;  // Each field is the input of its number.
   std::optional<size_t> weight;
   std::vector<std::variant<PlaceBins, ValueBins>> axes;  // A sphere is the first.
   size_t bins;
@@ -35,12 +38,14 @@ class BlockReducer {
   explicit BlockReducer(const ReductionPlan& plan);
   ~BlockReducer();
 
-  // The tiles that may have a voxel that counts, going by the fields' indices.
-  std::vector<bool> choose(BlockId block, std::span<const TileSet> fields) const;
+  // The tiles that may have a voxel that counts, going by the inputs' indices.
+  std::vector<bool> choose(BlockId block, std::span<const TileSet> inputs) const;
 
-  // The fields hold the chosen tiles whole. `pace` is called about every millisecond. After an exception, drop this.
-  void reduce(BlockId block, std::span<const TileSet> fields, const std::vector<bool>& chosen,
+  // The inputs hold the chosen tiles whole. `pace` is called about every millisecond. After an exception, drop this.
+  void reduce(BlockId block, std::span<const TileSet> inputs, const std::vector<bool>& chosen,
               const std::function<void()>& pace);
+  // See wire::Reduced.
+  std::span<const double> largest() const { return std::span(largest_).first(plan_.ranges.size()); }
   // Call one of these after each block: the second for a projection.
   void move_into(Totals& totals);
   void append_to(std::string& packed) const { patch_->append_to(packed); }
@@ -53,7 +58,8 @@ class BlockReducer {
   };
   using Slots = std::array<SlotRange, kMaxBinAxes + 1>;
 
-  std::optional<Slots> slots_of(const IndexBox& part, std::span<const TileSet> fields, size_t tile) const;
+  std::optional<Slots> slots_of(const IndexBox& part, std::span<const TileSet> inputs, size_t tile) const;
+  void derive_fields(const IndexBox& tile);
   void reduce_tile(const IndexBox& tile, const IndexBox& part, const Slots& slots);
   void add(size_t bin, const BinSums& sums);
   template <bool kWeighted, bool kMoments>
@@ -69,6 +75,7 @@ class BlockReducer {
   std::vector<Moments> moments_;
   std::vector<uint32_t> used_cells_;
   size_t used_count_ = 0;
+  std::array<double, kMaxReducedFields> largest_{};
   Extreme lowest_, highest_;
   std::optional<ColumnPatch> patch_;
 };

@@ -36,8 +36,9 @@ LocalBatch::LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buff
       buffers_(buffers),
       pace_(pace),
       block_bytes_(level_bytes(plan_)),
-      blocks_per_piece_(std::clamp<size_t>(kPieceBytes / block_bytes_ / plan_.ranges.size(), 1, kMostBlocksPerPiece)) {
-  require_wire(order_.fields_size() == order_.reduction().ranges_size(), "list of fields");
+      blocks_per_piece_(std::clamp<size_t>(kPieceBytes / block_bytes_ / plan_.inputs, 1, kMostBlocksPerPiece)) {
+  require_wire(std::cmp_equal(order_.fields_size(), plan_.inputs), "list of fields");
+  if (!plan_.is_plain) reply_.mutable_largest()->Resize(order_.reduction().ranges_size(), 0);
   for (const wire::FieldBlocks& field : order_.fields()) {
     require_wire(std::ranges::equal(field.blocks().blocks(), order_.fields(0).blocks().blocks()), "list of blocks");
     for (const wire::SourcedBlocks& set : field.elsewhere()) {
@@ -161,6 +162,8 @@ void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer
     if (!totals_) totals_.emplace(order_.reduction());
     reducer.move_into(*totals_);
   }
+  for (int field = 0; field < reply_.largest_size(); ++field)
+    reply_.set_largest(field, std::max(reply_.largest(field), reducer.largest()[field]));
   reply_.add_done(block);
 }
 

@@ -16,9 +16,6 @@ constexpr unsigned kMostThreads = 16;
 
 constexpr Duration kLongestKept = 10min, kTidyPeriod = 2s;
 
-// Of other holders' blocks, unless a single piece has more.
-constexpr size_t kMostFetchingBytes = 256 << 20;
-
 // A peer puts frames first, and reads all that it is asked for before it sends any.
 constexpr Duration kPatience = 100ms, kLeastTimeout = 3s, kAskedLastFor = 10s;
 constexpr int kTimeoutFactor = 10;
@@ -94,7 +91,7 @@ Async<> ReduceService::reduce_piece(std::shared_ptr<LocalBatch> batch, size_t pi
   if (const std::vector<LocalBatch::Errand> errands = batch->errands(piece); !errands.empty()) {
     size_t bytes = 0;
     for (const LocalBatch::Errand& errand : errands) bytes += errand.keys.size() * batch->block_bytes();
-    room = co_await room_to_fetch(bytes);
+    room = co_await fetching_.take(bytes);
     if (!is_wanted()) co_return;
     const std::function run_errand = [&](size_t n) { return fetch(batch, errands[n], fetched); };
     co_await for_each_index(errands.size(), kMostThreads, run_errand);
@@ -141,20 +138,6 @@ Async<> ReduceService::fetch(std::shared_ptr<const LocalBatch> batch, LocalBatch
   } catch (const Fault& fault) {
     spdlog::debug("could not fetch blocks to reduce: {}", fault.what());
   }
-}
-
-// First come, first served.
-Async<std::shared_ptr<void>> ReduceService::room_to_fetch(size_t bytes) {
-  const size_t turn = fetches_queued_++;
-  while (turn != fetches_begun_ || (fetching_bytes_ > 0 && fetching_bytes_ + bytes > kMostFetchingBytes))
-    co_await room_changed_.wait();
-  ++fetches_begun_;
-  fetching_bytes_ += bytes;
-  room_changed_.notify_all();
-  co_return std::shared_ptr<void>(nullptr, [this, bytes](void*) {
-    fetching_bytes_ -= bytes;
-    room_changed_.notify_all();
-  });
 }
 
 void ReduceService::drop(const Name& name) {

@@ -4,10 +4,10 @@
 
 #include <map>
 
-#include "common/net/concurrency.h"
 #include "common/node/node.h"
 #include "common/protocol/reduction.pb.h"
 #include "holder/reducing/local_batch.h"
+#include "holder/reducing/memory_turns.h"
 
 namespace dlvr {
 
@@ -32,7 +32,6 @@ class ReduceService {
   Async<> fetch(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand, LocalBatch::Fetched& fetched);
   Async<LocalBatch::Fetched> fetch_from(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand,
                                         size_t source, std::shared_ptr<Asked> asked);
-  Async<std::shared_ptr<void>> room_to_fetch(size_t bytes);
   void drop(const Name& name);
   Async<> tidy_while_busy();
 
@@ -43,8 +42,7 @@ class ReduceService {
   std::map<Name, Entry> entries_;
   bool is_tidying_ = false;
   ScanBuffers buffers_;
-  size_t fetching_bytes_ = 0, fetches_queued_ = 0, fetches_begun_ = 0;
-  Signal room_changed_;
+  MemoryTurns fetching_;
   std::map<std::string, Time> passed_over_;   // Peers, by name.
   std::optional<asio::thread_pool> threads_;  // Most holders never need them.
 };

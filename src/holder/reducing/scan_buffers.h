@@ -13,7 +13,7 @@ namespace dlvr {
 // Memory to read blocks into. It is used again, since fresh pages cost more than reducing what is in them. Thread-safe.
 class ScanBuffers {
  public:
-  using ByField = std::array<ScanBuffer, kMaxReducedFields>;
+  using ByField = std::array<ScanBuffer, kMaxInputs>;
 
   // It comes back when it is dropped.
   std::shared_ptr<ByField> take() {

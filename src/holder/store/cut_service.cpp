@@ -2,7 +2,6 @@
 
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
-#include "common/protocol/voxels.pb.h"
 #include "common/volume/level_box.h"
 
 namespace dlvr {
@@ -34,13 +33,9 @@ Parcel<wire::BoxCut> cut_box(Store& store, const wire::CutBox& request, const Pa
 
 }  // namespace
 
-CutService::CutService(Node& node, Store& store, Pace pace) {
-  const auto answer = [this, &store,
-                       pace = std::move(pace)](Incoming<wire::CutBox> call) -> Async<Parcel<wire::BoxCut>> {
-    const auto work = [&] { return cut_box(store, call.message, pace); };
-    co_return co_await run_on(threads_, work);
-  };
-  node.router().serve<wire::CutBox, wire::BoxCut>(Role::gateway, answer, Lane::bulk);
+Async<Parcel<wire::BoxCut>> CutService::cut(wire::CutBox request) {
+  const auto work = [&] { return cut_box(store_, request, pace_); };
+  co_return co_await run_on(threads_, work);
 }
 
 }  // namespace dlvr

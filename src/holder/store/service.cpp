@@ -9,6 +9,7 @@
 #include "common/protocol/convert.h"
 #include "holder/store/answers.h"
 #include "holder/store/copier.h"
+#include "holder/store/cut_service.h"
 #include "holder/store/evidence_service.h"
 #include "holder/store/loader_pulse.h"
 #include "holder/store/lost_token_notes.h"
@@ -40,6 +41,7 @@ class StorageService::Parts {
         grants_(node.endpoint()),
         writers_(node.endpoint()),
         pulse_(node.endpoint()),
+        cutter_(store, pace),
         workers_(store, pulse_.counting(std::move(pace))),
         copier_(node.endpoint(), workers_),
         evidence_(node, workers_),
@@ -47,6 +49,7 @@ class StorageService::Parts {
         watch_(node, store, std::move(start_again)) {
     serve({Role::gateway, Role::anonymous}, &Parts::put);
     serve({Role::gateway, Role::holder}, &Parts::read, Lane::bulk);
+    serve({Role::gateway, Role::holder}, &Parts::cut, Lane::bulk);
     serve({Role::gateway, Role::holder}, &Parts::read_region);
     serve(Role::gateway, &Parts::confirm);
     serve(Role::gateway, &Parts::read_back);
@@ -107,6 +110,11 @@ class StorageService::Parts {
     co_await require_right(call, call.message.blocks().of(), wire::StorageGrant::READ);
     const auto work = [&] { return read_blocks(store_, call.message, workers_.pace); };
     co_return co_await workers_.read(work);
+  }
+
+  Async<Parcel<wire::BoxCut>> cut(Incoming<wire::CutBox> call) {
+    co_await require_right(call, call.message.blocks().of(), wire::StorageGrant::READ);
+    co_return co_await cutter_.cut(std::move(call.message));
   }
 
   Async<Parcel<wire::RegionCopy>> read_region(Incoming<wire::ReadRegion> call) {
@@ -196,6 +204,7 @@ class StorageService::Parts {
   GrantChecker grants_;
   WriterLists writers_;
   LoaderPulse pulse_;
+  CutService cutter_;
   StorageWorkers workers_;
   Copier copier_;
   EvidenceService evidence_;

@@ -3,8 +3,8 @@
 #include "common/base/priority.h"
 #include "holder/drawing/draw_service.h"
 #include "holder/owner/tenancy.h"
+#include "holder/reducing/derive_service.h"
 #include "holder/reducing/reduce_service.h"
-#include "holder/store/cut_service.h"
 #include "holder/store/joiner.h"
 #include "holder/store/service.h"
 #include "tools/cli/command.h"
@@ -28,7 +28,7 @@ void keep_freed_memory() {
                std::filesystem::path(config_file).replace_extension(".mounts")});
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { tenancy.start_again(); });
-  const CutService cutting(node, store, [&] { drawing.give_way(); });
+  DeriveService deriving(node, store, [&] { drawing.give_way(); });
   ReduceService reducing(node, store, [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
   Joiner joiner(node, [&] { return drawing.load().usual_speed; });
   take_short_turns();

@@ -7,6 +7,7 @@
 
 #include "common/base/fault.h"
 #include "tools/cli/command.h"
+#include "tools/cli/timestep_list.h"
 #include "tools/cli/upload_options.h"
 #include "tools/client/files.h"
 #include "tools/client/reduction_call.h"
@@ -15,35 +16,6 @@
 
 namespace dlvr {
 namespace {
-
-std::vector<std::string> split(const std::string& text, char mark) {
-  std::vector<std::string> parts;
-  for (const auto part : std::views::split(text, mark)) parts.emplace_back(part.begin(), part.end());
-  return parts;
-}
-
-Json number_in(const std::string& text, const char* option) {
-  double number = 0;
-  if (text.empty()) return nullptr;
-  if (!CLI::detail::lexical_cast(text, number) || !std::isfinite(number))
-    throw Fault(FaultKind::bad_input, "bad_request", fmt::format("{}: '{}' is no finite number", option, text));
-  return number;
-}
-
-// "all", or numbers and ranges such as 0,5,10-20.
-Json timesteps_in(const std::string& text) {
-  if (text == "all") return text;
-  Json timesteps = Json::array();
-  for (const std::string& part : split(text, ',')) {
-    const size_t dash = part.find('-');
-    const Json first = number_in(part.substr(0, dash), "--timesteps"),
-               last = number_in(part.substr(dash + 1), "--timesteps");
-    const int64_t from = JsonField(first, "--timesteps").integer(0, kMaxTimesteps);
-    for (int64_t n = from; n <= JsonField(last, "--timesteps").integer(from, kMaxTimesteps); ++n)
-      timesteps.push_back(n);
-  }
-  return timesteps;
-}
 
 Json range_in(const std::string& text) {
   std::vector<std::string> parts = split(text, ':');
@@ -86,7 +58,7 @@ struct BinOptions {
 struct ReduceOptions {
   void add_to(CLI::App& command) {
     cluster.add_to(command);
-    command.add_option("--dataset", dataset, "Its name")->required();
+    command.add_option("--dataset", dataset, "Its name, or an expression such as 'vx**2 + vy**2'")->required();
     command.add_option("--timestep", timestep, "By default, the first that is ready");
     command.add_option("--timesteps", timesteps, "A series: all, or a list such as 0,5,10-20");
     command.add_option("--level", level, "0 is as saved, and level L has means of 2^L voxels a side (0)");

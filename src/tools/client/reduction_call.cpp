@@ -3,9 +3,11 @@
 #include "common/base/fault.h"
 
 namespace dlvr {
+namespace {
 
-void call_reduction(Client& client, Json request, const std::function<void(const Json&)>& take,
-                    const std::function<void(double)>& progress) {
+// `take` gets the other lines until it says that the answer is whole. It may change the request, for the next gateway.
+void call_with_progress(Client& client, const std::string& path, Json& request,
+                        const std::function<bool(const Json&)>& take, const std::function<void(double)>& progress) {
   constexpr Duration kNoLimit = std::chrono::hours(24 * 365);
   request["progress"] = true;
   std::optional<HttpAnswer> refusal;
@@ -13,24 +15,44 @@ void call_reduction(Client& client, Json request, const std::function<void(const
   const auto on_line = [&](std::string_view text) {
     const Json line = parse_json(text, "the gateway's answer");
     if (line.at("status") == "running") return progress(line.at("done"));
-    if (line.at("status") == "part") return is_whole ? void() : take(line);
-    if (line.at("status") != "ok") {
+    if (line.at("status") == "refused") {
       refusal = {line.at("http_status"), std::string(text)};
-      return;
+    } else if (!is_whole) {
+      is_whole = take(line);
     }
-    if (!is_whole) take(line);
-    Json left = line.value("timesteps", request.value("timesteps", Json::array({0})));
-    left.erase(0);
-    is_whole = left.empty();
-    if (is_whole) return;
-    request.update({{"timesteps", left}, {"dataset_id", line.at("dataset_id")}, {"bins", line.value("bins", Json())}});
   };
-  const HttpCall call{
-      .method = "POST", .path = "/v1/reductions", .late_body = [&] { return dump(request); }, .on_line = on_line};
+  const HttpCall call{.method = "POST", .path = path, .late_body = [&] { return dump(request); }, .on_line = on_line};
   const std::string last = body_or_throw(client.call(call, kNoLimit));
   if (!last.empty()) on_line(last);
   if (refusal) body_or_throw(*refusal);
   if (!is_whole) throw Fault(FaultKind::unavailable, "no_answer", "the gateway's answer broke off");
+}
+
+}  // namespace
+
+void call_reduction(Client& client, Json request, const std::function<void(const Json&)>& take,
+                    const std::function<void(double)>& progress) {
+  const auto take_line = [&](const Json& line) {
+    take(line);
+    if (line.at("status") == "part") return false;
+    Json left = line.value("timesteps", request.value("timesteps", Json::array({0})));
+    left.erase(0);
+    if (left.empty()) return true;
+    request.update({{"timesteps", left}, {"dataset_id", line.at("dataset_id")}, {"bins", line.value("bins", Json())}});
+    return false;
+  };
+  call_with_progress(client, "/v1/reductions", request, take_line, progress);
+}
+
+Json call_derivation(Client& client, const std::string& name, Json request,
+                     const std::function<void(double)>& progress) {
+  Json description;
+  const auto take_line = [&](const Json& line) {
+    description = line.at("dataset");
+    return true;
+  };
+  call_with_progress(client, "/v1/datasets/" + name + "/derive", request, take_line, progress);
+  return description;
 }
 
 }  // namespace dlvr

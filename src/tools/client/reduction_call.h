@@ -10,4 +10,8 @@ namespace dlvr {
 void call_reduction(Client& client, Json request, const std::function<void(const Json&)>& take,
                     const std::function<void(double)>& progress);
 
+// Gives the derived dataset's description. Otherwise the same.
+Json call_derivation(Client& client, const std::string& name, Json request,
+                     const std::function<void(double)>& progress);
+
 }  // namespace dlvr

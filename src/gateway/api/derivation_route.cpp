@@ -1,0 +1,134 @@
+#include "gateway/api/derivation_route.h"
+
+#include "common/protocol/appendix.h"
+#include "common/protocol/dataset_json.h"
+#include "gateway/api/reduction_route.h"
+#include "gateway/reduce/request.h"
+
+namespace dlvr {
+namespace {
+
+// Of the time, roughly.
+constexpr double kCheckingShare = 0.05;
+
+struct Derivation {
+  Derivation() = default;
+  Derivation(std::string name, const Json& json) : dataset{.name = std::move(name)} {
+    const JsonField request(json);
+    request.allow_only({"expression", "field", "units", "timesteps", "progress"});
+    validate_name(dataset.name);
+    formula = parse_formula(request["expression"], inputs);
+    if (inputs.names.empty()) request["expression"].refuse("must read a dataset");
+    dataset.expression = request["expression"].text();
+    const auto field = request.find("field"), units = request.find("units"), progress = request.find("progress");
+    if (field) dataset.field = field->text();
+    if (units) dataset.units = units->text();
+    wants_progress = progress && progress->boolean();
+    if (const auto stated = request.find("timesteps")) timesteps = timesteps_of(*stated);
+  }
+
+  // It has the first input's grid and times, as far as all of them have timesteps.
+  void describe(std::span<const DatasetState> sources) {
+    const Dataset& first = sources[0].description;
+    dataset.geometry = first.geometry;
+    dataset.length_units = first.length_units;
+    dataset.time_units = first.time_units;
+    dataset.timesteps = first.timesteps;
+    dataset.beside = first.name;
+    std::vector<uint32_t> ready = sources[0].ready;
+    for (const DatasetState& source : sources) {
+      dataset.inputs.push_back(source.id);
+      dataset.timesteps = std::min(dataset.timesteps, source.description.timesteps);
+      std::erase_if(ready, [&](uint32_t timestep) { return !std::ranges::binary_search(source.ready, timestep); });
+    }
+    if (!first.times.empty()) dataset.times.assign(first.times.begin(), first.times.begin() + dataset.timesteps);
+    validate(dataset);
+    if (timesteps.empty()) timesteps = ready.empty() ? std::vector<uint32_t>{0} : ready;
+  }
+
+  // Leaves what an earlier call has not done, and gives what the dataset has to grow by.
+  std::optional<Appendix> carry_on(const DatasetState& earlier) {
+    const Dataset& before = earlier.description;
+    std::erase_if(timesteps, [&](uint32_t timestep) { return std::ranges::binary_search(earlier.ready, timestep); });
+    if (dataset.field.empty()) dataset.field = before.field;
+    if (dataset.units.empty()) dataset.units = before.units;
+    dataset.beside.clear();
+    std::optional<Appendix> growth;
+    if (dataset.timesteps > before.timesteps) {
+      growth.emplace(dataset.times.empty() ? Json{{"first_timestep", 0}, {"count", dataset.timesteps}}
+                                           : Json{{"times", dataset.times}});
+      dataset.timesteps = before.timesteps;
+      if (!dataset.times.empty()) dataset.times.resize(before.timesteps);
+    }
+    require_same_description(before, earlier.description.timesteps, dataset);
+    return growth;
+  }
+
+  Dataset dataset;
+  FormulaInputs inputs;
+  wire::Formula formula;
+  std::vector<uint32_t> timesteps;
+  bool wants_progress = false;
+};
+
+Async<std::optional<DatasetState>> find(Keeper& keeper, std::string name) {
+  try {
+    const BlockPath path{std::move(name)};
+    co_return co_await keeper.dataset(path);
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::not_found) throw;
+  }
+  co_return std::nullopt;
+}
+
+// What a reduction would refuse, such as values beyond float32, is refused before anything is made.
+Async<> rehearse(Keeper& keeper, const Derivation& derivation, ReductionHooks hooks) {
+  if (derivation.timesteps.empty()) co_return;
+  ReductionRequest statistics(Json{{"kind", "statistics"}, {"dataset", derivation.dataset.expression}});
+  statistics.timesteps = derivation.timesteps;
+  hooks.tick = [tick = hooks.tick](double done) { return tick(kCheckingShare * done); };
+  hooks.send = [](const std::string&) -> Async<> { co_return; };
+  co_await keeper.reduce(statistics, hooks);
+}
+
+}  // namespace
+
+Async<Answer> post_derivation(Call& call) {
+  Keeper& keeper = call.api.keeper;
+  const Tally share = call.api.quotas.open_stream(call.permit.token_hash());
+  const auto parse = [&] { return Derivation(call.names[0], parse_json(call.body, "the request")); };
+  Derivation derivation = co_await call.off_loop(parse);
+  const ReductionHooks hooks = hooks_for(call, derivation.wants_progress);
+  const FairShare::Share turn = co_await turn_to_reduce(call, hooks);
+
+  const std::optional<DatasetState> earlier = co_await find(keeper, call.names[0]);
+  std::vector<DatasetState> sources;
+  for (const std::string& name : derivation.inputs.names) {
+    const BlockPath path{name};
+    sources.push_back(co_await keeper.dataset(path));
+  }
+  const auto plan = [&] {
+    derivation.describe(sources);
+    return earlier ? derivation.carry_on(*earlier) : std::nullopt;
+  };
+  const std::optional<Appendix> growth = co_await call.off_loop(plan);
+  co_await rehearse(keeper, derivation, hooks);
+
+  call.require_wanted();
+  const DatasetState created = co_await keeper.create_dataset(derivation.dataset, call.permit);
+  BlockPath path{.dataset = call.names[0], .dataset_id = created.id};
+  call.permit.narrow({.dataset = created.id});
+  if (growth) co_await keeper.append(path.dataset, *growth, call.permit);
+  for (size_t n = 0; n < derivation.timesteps.size(); ++n) {
+    path.timestep = derivation.timesteps[n];
+    const std::function tick = [&](double done) {
+      return hooks.tick(std::lerp(kCheckingShare, 1.0, (n + done) / derivation.timesteps.size()));
+    };
+    co_await keeper.derive(path, derivation.formula, call.permit, tick);
+  }
+  const DatasetState saved = co_await keeper.dataset(path);
+  const auto write = [&] { return Answer{200, dump({{"status", "ok"}, {"dataset", to_json(saved)}}) + '\n'}; };
+  co_return co_await call.off_loop(write);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,170 @@
+#include "gateway/reduce/deriving.h"
+
+#include "common/net/parallel.h"
+#include "common/net/time_slice.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+#include "common/protocol/derivation.pb.h"
+#include "common/volume/level_box.h"
+#include "gateway/blocks/replica_writer.h"
+#include "gateway/blocks/saving.h"
+#include "gateway/reduce/fan_out.h"
+
+namespace dlvr {
+namespace {
+
+constexpr size_t kFewestCubesAtOnce = 32, kMostCubesAtOnce = 1024;
+constexpr Duration kTick = std::chrono::milliseconds(100);
+
+// Calls to holders share it, and may outlast the rest.
+struct CubeOrder {
+  wire::DeriveBlocks message;
+  size_t bytes = 0;
+  wire::Derived made;  // Holders confirm the fingerprints before they are recorded, so any one's word will do.
+  std::string problem;
+};
+
+Async<uint64_t> derive_on(Roster& roster, std::shared_ptr<CubeOrder> order, HolderId holder) {
+  try {
+    const Duration patience = transfer_time(order->bytes * order->message.inputs_size());
+    const auto reply = co_await roster.call<wire::Derived>(holder, order->message, Lane::bulk, patience);
+    order->made = reply.message;
+    co_return reply.message.room_bytes();
+  } catch (const Fault& fault) {
+    order->problem = fault.what();
+    throw;
+  }
+}
+
+void describe(Context& context, const BlockTable& table, const IndexBox& blocks, wire::DerivationInput& input) {
+  input.set_grant(context.grant(table.key(), wire::StorageGrant::READ));
+  std::map<Replicas, wire::SourcedBlocks*> sets;
+  for (int64_t n = 0; n < blocks.count(); ++n) {
+    const BlockId block = table.geometry().block_id(blocks.at(n));
+    wire::SourcedBlocks*& set = sets[table.replicas()[block]];
+    if (set == nullptr) {
+      set = input.add_blocks();
+      Replicas peers = table.replicas()[block];
+      std::ranges::rotate(peers, peers.begin() + (block + n) % kCopies);
+      for (const HolderId peer : peers) {
+        const Roster::Member* member = context.roster.find(peer);
+        if (member && !member->has_failed()) *set->add_sources() = context.roster.source(peer);
+      }
+    }
+    add_key(*set->mutable_blocks(), table.key_of(block));
+  }
+}
+
+class Deriver {
+ public:
+  Deriver(Context& context, Layouts& layouts, UploadTarget target, const wire::Formula& formula)
+      : context_(context), layouts_(layouts), target_(std::move(target)), formula_(formula) {
+    for (const DatasetId id : target_.dataset->description.inputs) {
+      if (inputs_.emplace_back(context.catalog.directory().find(id))) continue;
+      throw Fault(FaultKind::not_found, "no_such_dataset", "an input has been deleted in the meantime");
+    }
+  }
+
+  // One job tells of the progress, and each of the others makes one cube at a time.
+  Async<> run(std::function<Async<>(double)> tick) {
+    const size_t jobs = 1 + std::clamp(context_.roster.members().size(), kFewestCubesAtOnce, kMostCubesAtOnce);
+    const std::function job = [&](size_t number) -> Async<> {
+      const std::shared_ptr<void> end_all(nullptr, [this](void*) {
+        next_ = cubes_.count();
+        ended_.notify_all();
+      });
+      if (number > 0) co_return co_await make_cubes();
+      do {
+        co_await tick(1.0 * done_ / cubes_.count());
+        co_await ended_.wait(Clock::now() + kTick);
+      } while (next_ < cubes_.count() || under_way_ > 0);
+    };
+    co_await for_each_index(jobs, jobs, job);
+  }
+
+ private:
+  Async<> make_cubes() {
+    ++under_way_;
+    const std::shared_ptr<void> leave(nullptr, [this](void*) { --under_way_; });
+    for (TimeSlice slice; next_ < cubes_.count(); ++done_) {
+      const CubeId cube = next_++;
+      co_await make(cube);
+      co_await slice.yield_if_spent();
+    }
+  }
+
+  Async<> make(CubeId cube) {
+    const std::vector<BlockId> blocks = cubes_.blocks_of(cube);
+    const std::optional<Replicas> wished = co_await holders_for(cube);
+    if (!wished) co_return;
+    const auto order = std::make_shared<CubeOrder>();
+    order->message = co_await message_for(blocks.front());
+    order->bytes = blocks.size() * block_bytes(target_.geometry());
+    const auto writer =
+        std::make_shared<ReplicaWriter>(context_, std::bind_front(derive_on, std::ref(context_.roster), order),
+                                        order->bytes, *wished, seed_of(target_.key(), cube));
+    try {
+      co_await writer->spread();
+    } catch (const Fault& fault) {
+      if (order->problem.empty()) throw;
+      throw Fault(fault.kind, fault.reason, "a block could not be made on three holders: " + order->problem);
+    }
+    const wire::Derived& made = order->made;
+    require_wire(
+        made.fingerprints_size() == std::ssize(blocks) && made.summaries().size() == sizeof(Summary) * blocks.size(),
+        "list of blocks");
+    std::vector<BlockChange> changes;
+    for (int n = 0; n < made.fingerprints_size(); ++n) {
+      changes.push_back({.block = blocks[n], .fingerprint = made.fingerprints(n), .summary = Summary()});
+      std::memcpy(static_cast<void*>(&*changes.back().summary), &made.summaries()[n * sizeof(Summary)],
+                  sizeof(Summary));
+    }
+    co_await spread_and_record(context_, target_, writer, std::move(changes));
+  }
+
+  // Nothing if it is saved.
+  Async<std::optional<Replicas>> holders_for(CubeId cube) {
+    const std::shared_ptr<const Layout> layout = co_await layouts_.get(target_.dataset, target_.timestep);
+    const BlockTable table = co_await context_.block_table(target_.dataset, target_.timestep);
+    if (std::ranges::all_of(cubes_.blocks_of(cube), [&](BlockId block) { return is_saved(table.replicas()[block]); }))
+      co_return std::nullopt;
+    co_return layout->wished_replicas(table, cubes_, cube);
+  }
+
+  Async<wire::DeriveBlocks> message_for(BlockId corner) {
+    const Geometry& geometry = target_.geometry();
+    wire::DeriveBlocks message;
+    *message.mutable_of() = to_wire(target_.key());
+    *message.mutable_geometry() = to_wire(geometry);
+    *message.mutable_formula() = formula_;
+    message.set_corner(corner);
+    message.set_edge(target_.dataset->cluster_edge);
+    const LevelBox box{
+        0, geometry.voxels_of(geometry.cell_around(geometry.block_at(corner), message.edge()), 0, kUploadMargin)};
+    for (const DatasetPtr& input : inputs_) {
+      const BlockTable table = co_await saved_timestep(context_, input, target_.timestep);
+      describe(context_, table, box.blocks(geometry), *message.add_inputs());
+    }
+    co_return message;
+  }
+
+  Context& context_;
+  Layouts& layouts_;
+  const UploadTarget target_;
+  const wire::Formula& formula_;
+  const Cubes cubes_{target_.geometry(), target_.dataset->cluster_edge};
+  std::vector<DatasetPtr> inputs_;
+  CubeId next_ = 0, done_ = 0;
+  int under_way_ = 0;
+  Signal ended_;
+};
+
+}  // namespace
+
+Async<> derive_timestep(Context& context, Layouts& layouts, UploadTarget target, const wire::Formula& formula,
+                        std::function<Async<>(double)> tick) {
+  Deriver deriver(context, layouts, std::move(target), formula);
+  co_await deriver.run(std::move(tick));
+}
+
+}  // namespace dlvr

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "common/node/node.h"
+#include "common/protocol/derivation.pb.h"
+#include "holder/reducing/memory_turns.h"
+#include "holder/store/store.h"
+
+namespace dlvr {
+
+// Works out and stores blocks of a derived dataset. Of the inputs that it lacks, which as a rule are only the margin,
+// peers send just the voxels that it needs.
+class DeriveService {
+ public:
+  // `pace` lets frames go first.
+  DeriveService(Node& node, Store& store, Pace pace);
+
+ private:
+  Async<Parcel<wire::Derived>> derive(Incoming<wire::DeriveBlocks> call);
+
+  Node& node_;
+  Store& store_;
+  const Pace pace_;
+  MemoryTurns memory_;
+  std::optional<asio::thread_pool> threads_;  // Most holders never need them.
+};
+
+}  // namespace dlvr
