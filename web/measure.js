@@ -1,6 +1,7 @@
 // Exact statistics and a histogram of the timestep on show. The holders read all of it, so it is done only on request.
 
-import { button, byId, canvas, freshPen, make } from "./dom.js";
+import { Axis } from "./axis.js";
+import { button, byId, canvas, freshPen, input, make } from "./dom.js";
 import { Refusal } from "./gateways.js";
 import { FLOAT32_DIGITS, clamp, formatCount, formatShare, formatValue, withUnit } from "./numbers.js";
 import { formatCoordinate } from "./plane.js";
@@ -40,11 +41,17 @@ export async function resultOf(answer, onProgress) {
   }
 }
 
+/** It takes the place of the dataset on show. */
+const expression = () => input("expression").value.trim();
+
+/** @param {Dataset} dataset The one on show. */
+export const measuredOf = (dataset) => (expression() ? { ...dataset, field: expression(), units: "" } : dataset);
+
 /** @param {View | undefined} view A slice ignores the clip box. */
 export const selectionOf = (view) =>
   view && {
-    dataset: view.dataset,
-    dataset_id: view.dataset_id,
+    dataset: expression() || view.dataset,
+    dataset_id: expression() ? undefined : view.dataset_id,
     timestep: view.timestep,
     box: view.slice ? undefined : view.clip,
   };
@@ -56,7 +63,7 @@ export class Measure {
   #selection = "";
   /** @type {AbortController | undefined} */
   #running;
-  /** @type {{edges: number[], counts: number[]} | undefined} */
+  /** @type {Histogram | undefined} */
   #histogram;
 
   /** @param {import("./model.js").Model} model @param {import("./gateways.js").Gateways} gateways */
@@ -65,6 +72,8 @@ export class Measure {
     this.#gateways = gateways;
     button("measure").onclick = () => (this.#running ? this.#clear() : this.#measure());
     model.addEventListener("change", () => this.#selection === JSON.stringify(selectionOf(model.view)) || this.#clear());
+    input("expression").oninput = () => this.#clear();
+    input("expression").onkeydown = ({ key }) => void (key === "Enter" && this.#measure());
     model.addEventListener("axis", () => this.#draw());
   }
 
@@ -105,10 +114,11 @@ export class Measure {
     try {
       /** @type {Statistics} */
       const statistics = await reduce({ kind: "statistics" }, 0);
-      this.#list(statistics, dataset);
+      this.#list(statistics, measuredOf(dataset));
       const edges = this.#model.axis?.edges.filter((edge, n, all) => n === 0 || edge > all[n - 1]);
-      const { bins, count } = await reduce({ kind: "histogram", bins: [{ edges }] }, 0.5);
-      this.#histogram = { edges: bins[0].edges, counts: count };
+      const scale = statistics.min > 0 && statistics.max > 100 * statistics.min ? "log" : "linear";
+      const { bins, count } = await reduce({ kind: "histogram", bins: [expression() ? { scale } : { edges }] }, 0.5);
+      this.#histogram = /** @type {Histogram} */ ({ scale, edges: bins[0].edges, counts: count });
       const beyond = 1 - this.#histogram.counts.reduce((sum, each) => sum + each) / statistics.count;
       const rest = beyond > 0 ? ` ${formatShare(beyond)} of them lie beyond the histogram.` : "";
       byId("measure-note").textContent = `Exact, of every voxel with data in ${this.#scope}.${rest}`;
@@ -142,9 +152,9 @@ export class Measure {
     );
   }
 
-  /** Along the transfer function's axis. Heights are logarithms. */
+  /** Along the transfer function's axis, unless it is of an expression. Heights are logarithms. */
   #draw() {
-    const { axis } = this.#model;
+    const axis = expression() && this.#histogram ? new Axis(this.#histogram) : this.#model.axis;
     byId("measured-histogram").hidden = !this.#histogram;
     if (!this.#histogram || !axis) return;
     const { edges, counts } = this.#histogram;

@@ -2,7 +2,7 @@
 
 import { Axis } from "./axis.js";
 import { button, byId, canvas, penOf, select } from "./dom.js";
-import { LONGEST_MS, resultOf, selectionOf } from "./measure.js";
+import { LONGEST_MS, measuredOf, resultOf, selectionOf } from "./measure.js";
 import { FLOAT32_DIGITS, clamp, formatShare, formatValue, withUnit } from "./numbers.js";
 
 const PIXELS = 768;
@@ -87,12 +87,13 @@ export function offerSightlines(model, gateways) {
       const options = { body, read, patienceMs: LONGEST_MS, cancel: controller.signal };
       const { parts } = await gateways.call("/v1/reductions", options);
       if (controller.signal.aborted) return;
-      const factors = kind === "integral" ? [dataset.units, dataset.length_units] : [dataset.units];
+      const { name, field, units: own } = measuredOf(dataset);
+      const factors = kind === "integral" ? [own, dataset.length_units] : [own];
       const units = factors.every(Boolean) ? factors.join(" × ") : "";
       const bytes = Uint8Array.from(atob(parts[0].values), (letter) => letter.charCodeAt(0));
       draw(new Float64Array(bytes.buffer), model.shades(view.transfer.colormap, SHADES), units);
       const facts = [
-        `${title} of ${dataset.field || dataset.name}${units && ` (${units})`}${body.box ? " in the clip box" : ""}`,
+        `${title} of ${field || name}${units && ` (${units})`}${body.box ? " in the clip box" : ""}`,
         `timestep ${view.timestep}`,
         `${withUnit(formatValue(body.width, 4), dataset.length_units)} across`,
         body.level > 0 && `from means of ${2 ** body.level}³ voxels`,

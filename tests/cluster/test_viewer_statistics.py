@@ -40,6 +40,18 @@ def test_it_measures_what_is_on_show_and_forgets_what_is_not(browser, cluster):
     assert (rows["Voxels"], rows["Mean"]) == ("4,800", "2400.5 g/cm³") and "clip box" in page["measure-note"].text
 
 
+def test_it_measures_and_projects_an_expression(browser, cluster):
+    dlvr.Client.local(cluster.dir).upload("heat", 3 * RAMP, beside="density")
+    page = opened(browser, cluster, "dataset=density")
+    page["expression"].send_keys("heat - \n")
+    wait_for(lambda: "expected a dataset" in page["measure-note"].text, "the refusal")
+    page["expression"].send_keys("density")
+    assert measured(page)["Highest"] == "38398 at 19.5, 147, 9.75 km"
+    assert "beyond" not in page["measure-note"].text and page["measured-bars"].is_displayed()
+    page["sight"].click()
+    wait_for(lambda: page["sighted-note"].text.startswith("Column integral of heat - density,"), "the projection")
+
+
 def test_it_shows_progress_can_be_cancelled_and_says_why_it_failed(browser, cluster):
     page = opened(browser, cluster)
     for holder in cluster.holders:
