@@ -32,12 +32,14 @@ def figure(
     time: bool = True,
     scale_bar: bool = True,
     linear_width: float | None = None,
+    colour_dataset: Json | None = None,
 ) -> Figure:
     """Draws the frame into `ax`, or pixel for pixel into a new figure, with a bar of the colours that it was drawn in.
 
     `dataset` is Client.dataset()'s description, for the field, the time and their units. In perspective, the scale bar
     holds at the point that the camera looks at. The colour bar has the frame's scale, and a `linear_width` makes it
     signed-log. The figure says so if blocks are missing or rays are fewer than pixels. Its savefig keeps the manifest.
+    `colour_dataset` describes the field of a `colour_by`, for the colour bar. Without it, the bar has only its name.
     """
     _require_drawn_from(frame, dataset)
     if ax is None:
@@ -49,9 +51,12 @@ def figure(
 
     _annotate(ax, frame, dataset, time=time, scale_bar=scale_bar)
     if bar:
-        if (style := frame.shorthand["transfer"])["scale"] == "symlog":
+        key = "colour_by" if "colour_by" in frame.request else "transfer"
+        if key == "colour_by":
+            dataset = colour_dataset or {"name": frame.request[key]["dataset"]}
+        if (style := frame.shorthand[key])["scale"] == "symlog":
             linear_width = linear_width or style["linear_width"]
-        _draw_colour_bar(bar, frame.request["transfer"], linear_width)
+        _draw_colour_bar(bar, frame.request[key], linear_width)
         labels.label_colour_bar(bar, dataset)
     return ax.figure.figure
 
@@ -60,17 +65,21 @@ def labelled(frames: Iterable[Frame], dataset: Json) -> Iterator[Image.Image]:
     """The pixels of each frame's figure(). Drawing a colour bar is slow, so frames with one look share it."""
     from matplotlib.backends.backend_agg import FigureCanvasAgg
 
-    for _, alike in itertools.groupby(frames, lambda frame: (frame.request["transfer"], frame.image.shape)):
+    def look(frame: Frame) -> object:
+        return frame.request.get("colour_by", frame.request["transfer"]), frame.image.shape
+
+    for _, alike in itertools.groupby(frames, look):
         canvas = None
         for frame in alike:
             _require_drawn_from(frame, dataset)
             if canvas is None:
                 canvas = FigureCanvasAgg(figure(frame, dataset, time=False, scale_bar=False))
+                canvas.figure.patch.set_alpha(1)
                 canvas.draw()
                 empty = canvas.copy_from_bbox(canvas.figure.bbox)
             canvas.restore_region(empty)
             ax, pixels = canvas.figure.axes[0], np.asarray(canvas.buffer_rgba())
-            pixels[:, : frame.image.shape[1], :3] = frame.image
+            pixels[:, : frame.image.shape[1], :3] = on_white(Image.fromarray(frame.image))
             for label in *ax.lines, *ax.texts:
                 label.remove()
             _annotate(ax, frame, dataset, time=True, scale_bar=True)
@@ -79,6 +88,13 @@ def labelled(frames: Iterable[Frame], dataset: Json) -> Iterator[Image.Image]:
             picture = Image.fromarray(pixels).convert("RGB")
             picture.info["manifest"] = frame.manifest
             yield picture
+
+
+def on_white(picture: Image.Image) -> Image.Image:
+    """In RGB, as on paper."""
+    if picture.mode == "RGBA":
+        picture = Image.alpha_composite(Image.new("RGBA", picture.size, "white"), picture)
+    return picture.convert("RGB")
 
 
 def _require_drawn_from(frame: Frame, dataset: Json) -> None:
@@ -92,7 +108,7 @@ def _require_drawn_from(frame: Frame, dataset: Json) -> None:
 
 
 def _annotate(ax: Any, frame: Frame, dataset: Json, *, time: bool, scale_bar: bool) -> None:
-    on_dark = bool(np.mean(frame.request["background"]) < 0.5)
+    on_dark = bool(np.mean(frame.request["background"]) < 0.5) and not frame.request.get("transparent")
     if time:
         labels.stamp_time(ax, dataset, frame.request["timestep"], on_dark=on_dark)
     if scale_bar:
@@ -106,11 +122,13 @@ def _annotate(ax: Any, frame: Frame, dataset: Json, *, time: bool, scale_bar: bo
 
 def _new_axes(frame: Frame, has_bar: bool) -> tuple[Any, Any]:
     """For the picture, and for its colour bar."""
-    height, width, _ = frame.image.shape
+    height, width, channels = frame.image.shape
     dpi = max(height, width) / _PICTURE_INCHES
     share = width / (width + round(_BAR_INCHES * dpi)) if has_bar else 1
     # Matplotlib rounds a figure's size in pixels down, and a picture's up.
     result = labels.new_figure(figsize=((width / share + 1e-6) / dpi, (height + 1e-6) / dpi), dpi=dpi)
+    if channels == 4:
+        result.patch.set_alpha(0)
     picture = result.add_axes((0, 0, share * (1 - 1e-7), 1 - 1e-7))
     above = min(max(0.06, _EXPONENT_INCHES * dpi / height), 0.5)
     bar = share + 0.1 * (1 - share), 0.06, 0.14 * (1 - share), 0.94 - above

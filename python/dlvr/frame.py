@@ -49,10 +49,16 @@ def _manifest_of(png: bytes) -> Json:
 
 def _enlarged(rays: npt.NDArray[np.uint8], size: tuple[int, int]) -> npt.NDArray[np.uint8]:
     """Pillow's bicubic filter is Catmull-Rom. Floats keep it from rounding between its two passes."""
-    rows, columns, _ = rays.shape
-    planes = (Image.fromarray(np.pad(rays[..., c].astype(np.float32), 2, mode="edge")) for c in range(3))
+    rows, columns, count = rays.shape
+    light = rays.astype(np.float32)
+    if count == 4:
+        light[..., :3] *= light[..., 3:] / 255
+    planes = (Image.fromarray(np.pad(light[..., c], 2, mode="edge")) for c in range(count))
     channels = [plane.resize(size, Image.Resampling.BICUBIC, box=(2, 2, columns + 2, rows + 2)) for plane in planes]
-    return np.asarray(np.dstack(channels).clip(0, 255).round(), dtype=np.uint8)
+    pixels = np.dstack(channels).clip(0, 255)
+    if count == 4:
+        pixels[..., :3] *= 255 / pixels[..., 3:].round().clip(1)
+    return np.asarray(pixels.clip(0, 255).round(), dtype=np.uint8)
 
 
 class Frame:
@@ -73,7 +79,7 @@ class Frame:
 
     @cached_property
     def image(self) -> npt.NDArray[np.uint8]:
-        """RGB, of shape (height, width, 3), row 0 on top. A smaller PNG is enlarged to the size that was asked for."""
+        """RGB, or RGBA if transparent, by row from the top and column. A smaller PNG is enlarged to `size`."""
         picture = Image.open(io.BytesIO(self.png))
         return np.array(picture) if picture.size == self.size else _enlarged(np.array(picture), self.size)
 

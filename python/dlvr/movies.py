@@ -19,7 +19,7 @@ from .backoff import Backoff
 from .client import Client
 from .drafts import draft_folder, replacing, require_writable
 from .errors import DlvrError
-from .figures import labelled
+from .figures import labelled, on_white
 from .frame import Frame, Json, saved_manifest
 from .keyframes import Keyframes
 from .palette import with_one_palette
@@ -189,7 +189,7 @@ def _picture_of(frame: Picture) -> Image.Image:
     if isinstance(frame, Image.Image):
         return frame
     if hasattr(frame, "image"):
-        return Image.fromarray(frame.image)
+        return on_white(Image.fromarray(frame.image))
     return Image.open(io.BytesIO(_png_of(frame, compress_level=0))).convert("RGB")
 
 

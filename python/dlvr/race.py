@@ -35,17 +35,20 @@ _LONGEST_WAIT_OF_REFUSAL_S = 2.0
 _PASSING_REASONS = "no_time", "too_many_frames", "too_many_streams"
 
 
+def _with_listed_colours(request: Json) -> Json:
+    return request | {key: with_listed_colours(request[key]) for key in ("transfer", "colour_by") if key in request}
+
+
 def complete_request(request: str | Json | Frame, options: Json) -> Json:
     """Applies options to a dataset's name, a request or a frame's request, and states the limit for the timer."""
-    if "transfer" in options:
-        options = options | {"transfer": with_listed_colours(options["transfer"])}
+    options = _with_listed_colours(options)
     if saved := saved_manifest(request):
         base = shorthand_of(saved)
         base.pop("allow_smaller", None)
         if changes := {part: options[part] for part in ("camera", "transfer") if options.get(part)}:
             options = {key: value for key, value in options.items() if key not in changes} | {"changes": changes}
     elif isinstance(request, dict):
-        base = {key: with_listed_colours(value) if key == "transfer" else value for key, value in request.items()}
+        base = _with_listed_colours(request)
     else:
         base = {"dataset": request}
     merged = base | {"limit_ms": LONGEST_LIMIT_MS} | options if options.get("full_detail") else base | options

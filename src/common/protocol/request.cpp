@@ -1,3 +1,4 @@
+#include "common/protocol/figure_json.h"
 #include "common/protocol/frame_json.h"
 
 namespace dlvr {
@@ -31,7 +32,8 @@ std::vector<TransferPoint> read_points(const JsonField& field) {
 FrameRequest request_from_json(const Json& json) {
   const JsonField field(json);
   field.allow_only({"dataset", "timestep", "limit_ms", "width", "height", "camera", "transfer", "clip", "background",
-                    "full_detail", "every_ray", "allow_smaller"});
+                    "full_detail", "every_ray", "allow_smaller", "cut", "surfaces", "lighting", "colour_by",
+                    "transparent"});
   FrameRequest request;
   request.dataset = field["dataset"].text();
   request.timestep = field["timestep"].integer(0, UINT32_MAX);
@@ -45,14 +47,9 @@ FrameRequest request_from_json(const Json& json) {
   view.height = field["height"].integer(1, kMaxImageSide);
   view.camera = read_camera(field["camera"]);
   view.transfer = read_transfer(field["transfer"]);
-  if (const auto clip = field.find("clip")) {
-    clip->allow_only({"min", "max"});
-    view.clip = Box{(*clip)["min"].vec3(), (*clip)["max"].vec3()};
-    for (int axis = 0; axis < 3; ++axis) {
-      if (view.clip->min[axis] > view.clip->max[axis]) (*clip)["min"].refuse("must not be above clip.max");
-    }
-  }
+  if (const auto clip = field.find("clip")) view.clip = box_from_json(*clip, "clip");
   if (const auto background = field.find("background")) view.background = background->vec3();
+  read_figure(field, view);
   validate(view);
   return request;
 }
@@ -84,7 +81,8 @@ Json to_json(const FrameRequest& request) {
                {"camera", to_json(view.camera)},
                {"transfer", to_json(view.transfer)},
                {"background", view.background}};
-  if (view.clip) json["clip"] = {{"min", to_json(view.clip->min)}, {"max", to_json(view.clip->max)}};
+  if (view.clip) json["clip"] = to_json(*view.clip);
+  write_figure(view, json);
   if (request.full_detail) json["full_detail"] = true;
   if (request.every_ray) json["every_ray"] = true;
   if (request.allow_smaller) json["allow_smaller"] = true;

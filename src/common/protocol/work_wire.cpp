@@ -4,6 +4,7 @@
 
 #include "common/base/hash.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/figure_wire.h"
 
 namespace dlvr {
 namespace {
@@ -51,6 +52,7 @@ void encode_view(const View& view, wire::View& message) {
     message.add_fewer_rays(view.fewer_rays->width);
     message.add_fewer_rays(view.fewer_rays->height);
   }
+  if (!view.has_figure_of({})) *message.mutable_figure() = encode_figure(view);
   if (view.clip) {
     add(*message.mutable_clip(), view.clip->min);
     add(*message.mutable_clip(), view.clip->max);
@@ -65,6 +67,7 @@ View decode_view(const wire::View& message, const Transfer& transfer) {
   if (message.clip_size()) view.clip = Box{vec_at(message.clip(), 0), vec_at(message.clip(), 3)};
   require_wire(message.fewer_rays().empty() || message.fewer_rays_size() == 2, "rays");
   if (!message.fewer_rays().empty()) view.fewer_rays = {message.fewer_rays(0), message.fewer_rays(1)};
+  if (message.has_figure()) decode_figure(message.figure(), view);
   validate(view);
   return view;
 }

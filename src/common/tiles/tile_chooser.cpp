@@ -9,35 +9,34 @@ namespace {
 // A voxel counts in samples up to half a voxel outside it. The rest is for rounding.
 constexpr double kSampleReach = 0.75;
 
-Box overlap(Box box, const Box& other) {
-  for (int axis = 0; axis < 3; ++axis) {
-    box.min[axis] = std::max(box.min[axis], other.min[axis]);
-    box.max[axis] = std::min(box.max[axis], other.max[axis]);
-  }
-  return box;
-}
-
-Box drawn_box(const Geometry& geometry, const View& view) {
-  const Box volume = geometry.bounds_of(geometry.grid());
-  return overlap(volume, view.clip.value_or(volume));
-}
-
 }  // namespace
 
 TileChooser::TileChooser(const Geometry& geometry, const View& view)
     : geometry_(geometry),
       drawn_(drawn_box(geometry, view)),
+      kind_(geometry, view),
       rule_(view.transfer, length(drawn_.max - drawn_.min), std::ranges::max(geometry.spacing)),
       camera_(view.camera),
       axes_(view.camera),
       width_(view.rays().width * view.ray_aspect()),
       height_(view.rays().height) {}
 
+// Any value may show, wherever the first field has an opacity. That field has spent the margin for precision.
+TileChooser TileChooser::for_colours(const Geometry& geometry, const View& view) {
+  View everywhere = view;
+  everywhere.transfer = {.points = {{.opacity = 1}}};
+  everywhere.surfaces.reset();
+  TileChooser chooser(geometry, everywhere);
+  chooser.is_exact_ = true;
+  return chooser;
+}
+
 TileSelection TileChooser::choose(const TileIndex& index, Level level, const IndexBox& blocks,
                                   const StripeRange& stripes) const {
   const TileGrid& grid = index.grid();
   const IndexBox tiles = grid.tiles_meeting(geometry_.voxels_of(blocks, level, 1));
   const Box drawn = overlap(drawn_, geometry_.bounds_of(blocks));
+  const double reach = kSampleReach + kind_.sample_spread();
   TileSelection selection = index.nothing();
   for (Index3 at = tiles.low; at[2] < tiles.high[2]; ++at[2]) {
     for (at[1] = tiles.low[1]; at[1] < tiles.high[1]; ++at[1]) {
@@ -49,9 +48,10 @@ TileSelection TileChooser::choose(const TileIndex& index, Level level, const Ind
         Box sampled;
         for (int axis = 0; axis < 3; ++axis) {
           const double edge = (1 << level) * geometry_.spacing[axis];
-          sampled.min[axis] = geometry_.origin[axis] + (voxels.low[axis] - kSampleReach) * edge;
-          sampled.max[axis] = geometry_.origin[axis] + (voxels.high[axis] + kSampleReach) * edge;
+          sampled.min[axis] = geometry_.origin[axis] + (voxels.low[axis] - reach) * edge;
+          sampled.max[axis] = geometry_.origin[axis] + (voxels.high[axis] + reach) * edge;
         }
+        if (!kind_.shows(sampled, entry.range.low, entry.range.high)) continue;
         if (!is_seen(overlap(sampled, drawn), stripes)) continue;
         selection[tile] = sections_needed(entry, level);
       }
@@ -70,6 +70,7 @@ TileSelection TileChooser::usable(const TileIndex& index, Level level, TileSelec
 }
 
 int TileChooser::sections_needed(const TileEntry& entry, Level level) const {
+  if (is_exact_) return entry.sections();
   return std::max(entry.sections() - rule_.spare_bits(entry.range, level) / kLayerBits, 1);
 }
 

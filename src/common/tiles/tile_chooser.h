@@ -3,6 +3,7 @@
 #include "common/tiles/precision_rule.h"
 #include "common/tiles/tile_index.h"
 #include "common/view/stripe.h"
+#include "common/volume/picture_kind.h"
 
 namespace dlvr {
 
@@ -16,6 +17,8 @@ struct StripeRange {
 class TileChooser {
  public:
   TileChooser(const Geometry& geometry, const View& view);
+  // For the field that a view takes its colours from.
+  static TileChooser for_colours(const Geometry& geometry, const View& view);
 
   // For drawing some stripes of `blocks`, which lie in the indexed level.
   TileSelection choose(const TileIndex& index, Level level, const IndexBox& blocks,
@@ -30,6 +33,8 @@ class TileChooser {
 
   Geometry geometry_;
   Box drawn_;  // The volume inside the clip box.
+  PictureKind kind_;
+  bool is_exact_ = kind_.is_exact();
   PrecisionRule rule_;
   Camera camera_;
   CameraAxes axes_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 
@@ -28,5 +29,14 @@ struct Box {
   Vec3 min, max;
   bool operator==(const Box&) const = default;
 };
+
+// Its sizes may be negative.
+inline Box overlap(Box box, const Box& other) {
+  for (int axis = 0; axis < 3; ++axis) {
+    box.min[axis] = std::max(box.min[axis], other.min[axis]);
+    box.max[axis] = std::min(box.max[axis], other.max[axis]);
+  }
+  return box;
+}
 
 }  // namespace dlvr

@@ -1,17 +1,14 @@
 #pragma once
 
-#include <array>
 #include <optional>
-#include <vector>
+#include <string>
 
-#include "common/view/vec.h"
+#include "common/view/cut.h"
+#include "common/view/surfaces.h"
 
 namespace dlvr {
 
 constexpr int kMaxImageSide = 4096;
-constexpr int kMaxTransferPoints = 1024;
-
-using Rgb = std::array<double, 3>;
 
 enum class Lens { perspective, orthographic };
 
@@ -22,20 +19,11 @@ struct Camera {
   bool operator==(const Camera&) const = default;
 };
 
-enum class Scale { linear, log };
-
-struct TransferPoint {
-  double value = 0;
-  Rgb colour{};
-  double opacity = 0;  // Optical depth per unit_length.
-  bool operator==(const TransferPoint&) const = default;
-};
-
-struct Transfer {
-  Scale scale = Scale::linear;
-  double unit_length = 1;
-  std::vector<TransferPoint> points;  // At least one, with strictly rising values.
-  bool operator==(const Transfer&) const = default;
+// A second field on the same grid, from which a picture takes its colours.
+struct ColourBy {
+  std::string dataset;
+  Transfer colours;  // Its opacities are not used.
+  bool operator==(const ColourBy&) const = default;
 };
 
 struct Size {
@@ -53,7 +41,18 @@ struct View {
   std::optional<Box> clip;
   Rgb background{};
   std::optional<Size> fewer_rays;  // They are spread evenly over the pixels. A request's view has none.
+  Cut cut;
+  std::optional<Surfaces> surfaces;  // Drawn in place of the volume. `transfer` is then their support(): see show().
+  std::optional<ColourBy> colour_by;
+  bool transparent = false;  // The PNG has alpha, and the background is black.
 
+  void show(Surfaces shown) {
+    transfer = shown.support();
+    surfaces = std::move(shown);
+  }
+  bool has_figure_of(const View& other) const {
+    return cut == other.cut && surfaces == other.surfaces && colour_by == other.colour_by;
+  }
   Size pixels() const { return {width, height}; }
   Size rays() const { return fewer_rays.value_or(pixels()); }
   // The distance between columns of rays, over that between rows.

@@ -28,6 +28,14 @@ constexpr double effort_per_spread_sample(double pitch) { return std::clamp((pit
 // costs besides.
 constexpr double kEffortPerExactCrossing = 80, kEffortPerExactStep = 14, kEffortPerExactMean = 55;
 
+// What a ray costs besides in a scene that a cut touches, and a step with an opacity where a second field colours it.
+constexpr double kEffortPerCutRay = 16, kEffortPerColouredStep = 2;
+
+// For surfaces: aiming a ray at a scene, starting it in a box, passing a cell, and finding and lighting a hit. Its
+// steps cost kEffortPerExactStep.
+constexpr double kEffortPerSurfaceRay = 20, kEffortPerSurfaceCrossing = 35, kEffortPerSurfaceCell = 6,
+                 kEffortPerSurfaceHit = 160;
+
 // Packing one pixel of a partial image.
 constexpr double kEffortPerPixel = 2, kEffortPerThriftyPixel = 3.5;
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/protocol/figure_json.h"
+
 namespace dlvr {
 namespace {
 
@@ -24,7 +26,7 @@ constexpr double kSketchGrowth = 1.8, kPassGrowth = 1.2, kGrowthWithPixels = 0.8
 constexpr size_t kSamples = 512;
 
 double bytes_at(const Shot& shot, RayGrid grid, double bytes_per_pixel) {
-  return bytes_per_pixel * shot.pixels(grid) + kManifestBytesPerBlock * shot.blocks +
+  return bytes_per_pixel * (shot.has_alpha ? 4.0 / 3 : 1) * shot.pixels(grid) + kManifestBytesPerBlock * shot.blocks +
          kEventBytesPerBlock * shot.lost_blocks + kBytesPerPoint * shot.points + kOtherBytes;
 }
 
@@ -39,6 +41,7 @@ Shot::Shot(const FrameRequest& request)
     : camera(request.view.camera),
       size(request.view.pixels()),
       may_shrink(request.allow_smaller && !request.needs_every_ray()),
+      has_alpha(request.view.transparent),
       points(request.view.transfer.points.size()) {
   const auto mix = [this](const auto&... values) { (boost::hash_combine(look, values), ...); };
   const View& view = request.view;
@@ -47,6 +50,12 @@ Shot::Shot(const FrameRequest& request)
   mix(request.dataset, view.width, view.height, view.transfer.scale, view.transfer.unit_length, view.background);
   for (const TransferPoint& point : view.transfer.points) mix(point.value, point.colour, point.opacity);
   for (int axis = 0; view.clip && axis < 3; ++axis) mix(view.clip->min[axis], view.clip->max[axis]);
+  if (view.has_figure_of({}) && !has_alpha) return;
+  Json figure;
+  write_figure(view, figure);
+  mix(std::hash<Json>()(figure));
+  points += (view.surfaces ? view.surfaces->faces.points.size() : 0) +
+            (view.colour_by ? view.colour_by->colours.points.size() : 0);
 }
 
 void Shot::note_ranking(const Ranking& ranking, size_t lost) {

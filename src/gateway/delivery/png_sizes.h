@@ -30,7 +30,8 @@ struct Shot {
   Camera camera;
   Size size;
   bool may_shrink = false;  // It has a pixel for each ray.
-  size_t points = 0;        // Of its transfer function, which its manifest repeats.
+  bool has_alpha = false;
+  size_t points = 0;  // Of its transfer function, which its manifest repeats.
   // Once it has been ranked:
   double tinted = 0;       // The pixels of all its blocks together.
   double detail = 0;       // The mean squared error that is expected at level 3.

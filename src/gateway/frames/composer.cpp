@@ -11,8 +11,11 @@ namespace {
 View view_of_png(const Manifest& manifest) {
   const View& asked = manifest.request.view;
   const Size size = manifest.request.allow_smaller ? manifest.rays() : asked.pixels();
-  return {
-      .width = size.width, .height = size.height, .background = asked.background, .fewer_rays = manifest.fewer_rays};
+  return {.width = size.width,
+          .height = size.height,
+          .background = asked.background,
+          .fewer_rays = manifest.fewer_rays,
+          .transparent = asked.transparent};
 }
 
 }  // namespace

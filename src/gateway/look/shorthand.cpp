@@ -2,6 +2,7 @@
 
 #include "common/protocol/frame_json.h"
 #include "gateway/look/changes.h"
+#include "gateway/look/figure.h"
 #include "gateway/look/orbit.h"
 #include "gateway/look/style.h"
 
@@ -51,13 +52,44 @@ Json with_changes_applied(const JsonField& request, const Box& volume, const Qua
   return result;
 }
 
+// The parts of a figure are chosen to suit the rest of the request, so that is read first.
+FrameRequest with_figure(Json& in_full, Json& shorthand, const Box& volume, const Quantile& colour_quantile) {
+  const size_t parts = in_full.erase("cut") + in_full.erase("surfaces") + in_full.erase("colour_by");
+  FrameRequest plain = request_from_json(in_full);
+  if (parts == 0) return plain;
+  const auto write = [&](const char* key, auto expand_part, const auto&... context) {
+    const auto given = JsonField(shorthand).find(key);
+    if (!given) return;
+    Spellings spellings = expand_part(*given, context...);
+    shorthand[key] = std::move(spellings.shorthand), in_full[key] = std::move(spellings.in_full);
+  };
+  write("cut", expand_cut, volume, plain.view.camera);
+  write("surfaces", expand_surfaces, plain.view.transfer);
+  write("colour_by", expand_colour_by, colour_quantile);
+  return request_from_json(in_full);
+}
+
 }  // namespace
 
 bool needs_values(const Json& request) { return wants_style(JsonField(request)) || request.contains("changes"); }
 
-bool needs_geometry(const Json& request) { return wants_orbit(JsonField(request)) || needs_values(request); }
+bool needs_geometry(const Json& request) {
+  return wants_orbit(JsonField(request)) || needs_values(request) || request.contains("cut") ||
+         needs_colour_values(request);
+}
 
-Expansion expand(Json request, const Geometry& geometry, const Quantile& quantile) {
+std::optional<std::string> colour_dataset(const Json& request) {
+  const auto colour_by = JsonField(request).find("colour_by");
+  if (!colour_by) return std::nullopt;
+  return (colour_by->json().is_object() ? (*colour_by)["dataset"] : *colour_by).text();
+}
+
+bool needs_colour_values(const Json& request) {
+  const auto colour_by = JsonField(request).find("colour_by");
+  return colour_by && !(colour_by->json().is_object() && colour_by->find("points"));
+}
+
+Expansion expand(Json request, const Geometry& geometry, const Quantile& quantile, const Quantile& colour_quantile) {
   const auto stated_height = JsonField(request).find("height");
   set_default(request, "width", stated_height ? stated_height->integer(1, kMaxImageSide) : kDefaultSide);
   set_default(request, "height", request["width"]);
@@ -82,10 +114,12 @@ Expansion expand(Json request, const Geometry& geometry, const Quantile& quantil
   } else {
     in_full["transfer"] = expand_points(given["transfer"]);
   }
-  FrameRequest result = request_from_json(in_full);
+  FrameRequest result = with_figure(in_full, shorthand, volume, colour_quantile);
   Json kept = Json::object();
   if (has_orbit) kept["camera"] = shorthand["camera"];
-  if (shorthand["transfer"] != in_full["transfer"]) kept["transfer"] = shorthand["transfer"];
+  for (const char* key : {"transfer", "cut", "surfaces", "colour_by"}) {
+    if (in_full.contains(key) && shorthand[key] != in_full[key]) kept[key] = shorthand[key];
+  }
   if (!kept.empty()) result.shorthand = dump(kept);
   return {std::move(result), std::move(shorthand)};
 }

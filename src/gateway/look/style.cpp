@@ -224,18 +224,24 @@ Transfer symlog_to_linear(const Transfer& given, double linear_width) {
 
 }  // namespace
 
-Style read_style(const JsonField& transfer, const Quantile& quantile, double depth) {
-  transfer.allow_only(
-      {"colormap", "scale", "range", "linear_width", "curve", "layers", "opacity", "unit_length", "points"});
-  Style style{read_axis(transfer, quantile)};
-  const auto colormap = transfer.find("colormap"), curve = transfer.find("curve"), layers = transfer.find("layers"),
-             unit_length = transfer.find("unit_length");
-  style.colormap = colormap ? colormap->text() : automatic_colormap(style.axis);
-  if (!Colormap::named(style.colormap)) {
+std::string read_colormap(const JsonField& owner, const char* usual) {
+  const auto colormap = owner.find("colormap");
+  if (!colormap) return usual;
+  if (!Colormap::named(colormap->text())) {
     colormap->refuse(
         fmt::format("must be one of {}, with _r for the reverse, or 2 to {} colours such as '#000000 #ff8800'",
                     fmt::join(Colormap::names(), ", "), Colormap::kMostColours));
   }
+  return colormap->text();
+}
+
+Style read_style(const JsonField& transfer, const Quantile& quantile, double depth) {
+  transfer.allow_only(
+      {"colormap", "scale", "range", "linear_width", "curve", "layers", "opacity", "unit_length", "points"});
+  Style style{read_axis(transfer, quantile)};
+  const auto curve = transfer.find("curve"), layers = transfer.find("layers"),
+             unit_length = transfer.find("unit_length");
+  style.colormap = read_colormap(transfer, automatic_colormap(style.axis));
   if (layers) style.layers = read_layers(*layers, style.axis);
   if (curve) style.curve = read_curve(*curve);
   if (!curve && style.layers.empty()) style.curve = automatic_curve(style.axis);

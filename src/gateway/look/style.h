@@ -26,6 +26,8 @@ struct Style {
   double unit_length = 1;
 };
 
+std::string read_colormap(const JsonField& owner, const char* usual);
+
 // Chooses what is absent to suit the values, and a volume that is about `depth` deep.
 Style read_style(const JsonField& transfer, const Quantile& quantile, double depth);
 Json to_json(const Style& style);

@@ -20,7 +20,8 @@ constexpr Duration kCheapPreview = 30ms;
 // The same thing in the same colours, from about as far.
 bool is_turned(const View& before, const View& view) {
   const auto zoom = [](const Camera& camera) { return camera.opening * length(camera.position - camera.target); };
-  return before.transfer == view.transfer && before.clip == view.clip && before.camera.target == view.camera.target &&
+  return before.transfer == view.transfer && before.clip == view.clip && before.has_figure_of(view) &&
+         before.camera.target == view.camera.target &&
          std::abs(zoom(before.camera) - zoom(view.camera)) < zoom(view.camera) / 4;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "image/composite/alpha.h"
 #include "image/composite/blend.h"
 #include "image/composite/ray_image.h"
 
@@ -84,8 +85,9 @@ void put_over_background(std::span<const PixelQuad> canvas, const View& view, st
   }
 }
 
-// Fills the rows that `rgb` has room for. The first is a stripe's first.
-void blend_rows(const View& view, std::span<const Shelf> shelves, int first_row, std::span<uint8_t> rgb) {
+// Fills the rows that `rgb` has room for. The first is a stripe's first. `grey` is for the alpha, or empty.
+void blend_rows(const View& view, std::span<const Shelf> shelves, int first_row, std::span<uint8_t> rgb,
+                std::span<uint8_t> grey) {
   const size_t stripe_bytes = size_t{3} * view.width * kStripeRows;
   std::vector<PixelQuad> canvas(column_count(view.width) * kQuadsPerColumn);
   for (int index = first_row / kStripeRows; !rgb.empty(); ++index) {
@@ -93,23 +95,33 @@ void blend_rows(const View& view, std::span<const Shelf> shelves, int first_row,
     blend_stripe(shelves, index, canvas);
     put_over_background(canvas, view, rows);
     rgb = rgb.subspan(rows.size());
+    if (grey.empty()) continue;
+    show_alpha(canvas);
+    put_over_background(canvas, view, grey.first(rows.size()));
+    grey = grey.subspan(rows.size());
   }
 }
 
 int band_count(int height) { return (stripe_count(height) + kStripesPerBand - 1) / kStripesPerBand; }
 
-RayImage blend_rays(const View& view, std::span<const Shelf> shelves, const ParallelFor& parallel_for) {
-  RayImage image(view);
+// Their light, and then their alpha if the view is transparent.
+std::vector<RayImage> blend_rays(const View& view, std::span<const Shelf> shelves, const ParallelFor& parallel_for) {
+  std::vector<RayImage> images;
+  images.emplace_back(view);
+  if (view.transparent) images.emplace_back(view);
   const Size rays = view.rays();
   parallel_for(band_count(rays.height), [&](int band) {
     std::vector<PixelQuad> canvas(column_count(rays.width) * kQuadsPerColumn);
     const int end = std::min((band + 1) * kStripesPerBand, stripe_count(rays.height));
     for (int index = band * kStripesPerBand; index < end; ++index) {
       blend_stripe(shelves, index, canvas);
-      image.put_stripe(index, canvas);
+      images[0].put_stripe(index, canvas);
+      if (!view.transparent) continue;
+      show_alpha(canvas);
+      images[1].put_stripe(index, canvas);
     }
   });
-  return image;
+  return images;
 }
 
 std::vector<Shelf> shelve_all(std::span<const Layer> layers, int height, const ParallelFor& parallel_for) {
@@ -135,18 +147,24 @@ bool is_well_formed(std::string_view packed, int width, int height) {
 Composite composite(const View& view, std::span<const Layer> layers, const std::function<std::string()>& manifest_json,
                     const ParallelFor& parallel_for) {
   const std::vector<Shelf> shelves = shelve_all(layers, view.height, parallel_for);
-  const auto rays = view.fewer_rays ? std::optional(blend_rays(view, shelves, parallel_for)) : std::nullopt;
-  Composite made{{.width = view.width, .height = view.height, .bands = std::vector<PngBand>(band_count(view.height))}};
+  const auto rays = view.fewer_rays ? blend_rays(view, shelves, parallel_for) : std::vector<RayImage>();
+  Composite made{{.width = view.width,
+                  .height = view.height,
+                  .bands = std::vector<PngBand>(band_count(view.height)),
+                  .has_alpha = view.transparent}};
   parallel_for(band_count(view.height) + 2, [&](int job) {
     if (job == 0) {
       made.png.manifest = DeflatedText(manifest_json());
     } else if (job == 1) {
-      made.ray_error = rays ? rays->error_between_rays() : 0;
+      made.ray_error = rays.empty() ? 0 : rays[0].error_between_rays();
     } else {
       const int first_row = (job - 2) * kBandRows;
       std::vector<uint8_t> rgb(size_t{3} * view.width * std::min(kBandRows, view.height - first_row));
-      rays ? rays->enlarge(first_row, rgb) : blend_rows(view, shelves, first_row, rgb);
-      made.png.bands[job - 2] = encode_band(rgb, view.width);
+      std::vector<uint8_t> grey(view.transparent ? rgb.size() : 0);
+      rays.empty() ? blend_rows(view, shelves, first_row, rgb, grey) : rays[0].enlarge(first_row, rgb);
+      if (rays.size() > 1) rays[1].enlarge(first_row, grey);
+      made.png.bands[job - 2] =
+          view.transparent ? encode_band(to_rgba(rgb, grey), view.width, true) : encode_band(rgb, view.width);
     }
   });
   return made;

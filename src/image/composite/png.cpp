@@ -15,7 +15,6 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr size_t kPixelBytes = 3;
 constexpr uint8_t kSubFilter = 1, kPaethFilter = 4;
 
 std::string big_endian(uint32_t number) {
@@ -39,6 +38,7 @@ std::string stored_block(std::string_view bytes) {
       .append(bytes);
 }
 
+template <size_t kPixelBytes>
 void subtract_left(const uint8_t* row, size_t bytes, uint8_t* out) {
   for (size_t n = 0; n < bytes; ++n) out[n] = row[n] - (n < kPixelBytes ? 0 : row[n - kPixelBytes]);
 }
@@ -61,7 +61,7 @@ T paeth(T left, T up, T corner) {
 }
 
 // Filters from byte `n` on while a whole T fits, and returns where it stopped.
-template <class T>
+template <size_t kPixelBytes, class T>
 size_t subtract_paeth_from(size_t n, const uint8_t* row, const uint8_t* above, size_t bytes, uint8_t* out) {
   const auto load = [](const uint8_t* from) {
     T value;
@@ -76,29 +76,32 @@ size_t subtract_paeth_from(size_t n, const uint8_t* row, const uint8_t* above, s
   return n;
 }
 
+template <size_t kPixelBytes>
 void subtract_paeth(const uint8_t* row, const uint8_t* above, size_t bytes, uint8_t* out) {
   for (size_t n = 0; n < kPixelBytes; ++n) out[n] = row[n] - above[n];
-  const size_t rest = subtract_paeth_from<Bytes>(kPixelBytes, row, above, bytes, out);
-  subtract_paeth_from<uint8_t>(rest, row, above, bytes, out);
+  const size_t rest = subtract_paeth_from<kPixelBytes, Bytes>(kPixelBytes, row, above, bytes, out);
+  subtract_paeth_from<kPixelBytes, uint8_t>(rest, row, above, bytes, out);
 }
 
 // The first row does not look at the one above it, which belongs to another band.
+template <size_t kPixelBytes>
 std::vector<uint8_t> filter(std::span<const uint8_t> rgb, size_t row_bytes) {
   std::vector<uint8_t> filtered(rgb.size() + rgb.size() / row_bytes);
   filtered[0] = kSubFilter;
-  subtract_left(rgb.data(), row_bytes, &filtered[1]);
+  subtract_left<kPixelBytes>(rgb.data(), row_bytes, &filtered[1]);
   for (size_t y = 1; y < rgb.size() / row_bytes; ++y) {
     uint8_t* out = &filtered[y * (row_bytes + 1)];
     out[0] = kPaethFilter;
-    subtract_paeth(&rgb[y * row_bytes], &rgb[(y - 1) * row_bytes], row_bytes, out + 1);
+    subtract_paeth<kPixelBytes>(&rgb[y * row_bytes], &rgb[(y - 1) * row_bytes], row_bytes, out + 1);
   }
   return filtered;
 }
 
 }  // namespace
 
-PngBand encode_band(std::span<const uint8_t> rgb, int width) {
-  const std::vector<uint8_t> filtered = filter(rgb, kPixelBytes * width);
+PngBand encode_band(std::span<const uint8_t> pixels, int width, bool has_alpha) {
+  const std::vector<uint8_t> filtered =
+      has_alpha ? filter<4>(pixels, size_t{4} * width) : filter<3>(pixels, size_t{3} * width);
   return {chunk("IDAT", deflate_piece(filtered)), libdeflate_adler32(1, filtered.data(), filtered.size()),
           filtered.size()};
 }
@@ -120,7 +123,8 @@ size_t PngParts::bytes() const {
 }
 
 std::string PngParts::assemble(std::string_view start) const {
-  constexpr auto kSignature = "\x89PNG\r\n\x1A\n"sv, kEightBitRgb = "\x08\x02\0\0\0"sv;
+  constexpr auto kSignature = "\x89PNG\r\n\x1A\n"sv, kEightBitRgb = "\x08\x02\0\0\0"sv,
+                 kEightBitRgba = "\x08\x06\0\0\0"sv;
   constexpr auto kZlibHeader = "\x78\x01"sv, kEmptyLastBlock = "\x03\0"sv;
   uint32_t adler = 1;
   for (const PngBand& band : bands)
@@ -128,7 +132,7 @@ std::string PngParts::assemble(std::string_view start) const {
   const uint32_t start_adler = start.empty() ? 1 : libdeflate_adler32(1, start.data(), start.size());
   std::string png(kSignature);
   png.reserve(bytes());
-  png += chunk("IHDR", big_endian(width).append(big_endian(height)).append(kEightBitRgb));
+  png += chunk("IHDR", big_endian(width).append(big_endian(height)).append(has_alpha ? kEightBitRgba : kEightBitRgb));
   png +=
       chunk("maNF", std::string(kZlibHeader) + stored_block(start) + manifest.deflated +
                         big_endian(adler32_combine(start_adler, manifest.adler, static_cast<z_off_t>(manifest.size))));

@@ -1,4 +1,4 @@
-// An 8-bit RGB PNG, put together from bands of rows that were compressed apart, so that threads can share the work.
+// An 8-bit PNG, put together from bands of rows that were compressed apart, so that threads can share the work.
 #pragma once
 
 #include <cstdint>
@@ -15,8 +15,8 @@ struct PngBand {
   size_t filtered_bytes = 0;
 };
 
-// `rgb` holds whole rows of `width` pixels.
-PngBand encode_band(std::span<const uint8_t> rgb, int width);
+// `pixels` holds whole rows of `width`, in RGB or RGBA.
+PngBand encode_band(std::span<const uint8_t> pixels, int width, bool has_alpha = false);
 
 // All of a manifest's JSON but its first few bytes.
 struct DeflatedText {
@@ -37,6 +37,7 @@ struct PngParts {
   int width = 0, height = 0;
   DeflatedText manifest;
   std::vector<PngBand> bands;
+  bool has_alpha = false;
 };
 
 }  // namespace dlvr

@@ -35,6 +35,8 @@ BoxFinder::BoxFinder(const Geometry& geometry, const View& view, const Stage& st
       stage_(stage),
       optics_(optics),
       rule_(geometry, view, optics.sensitivities),
+      has_surfaces_(view.surfaces),
+      colouring_(view.colour_by ? std::make_unique<Colouring>(view) : nullptr),
       scene_(std::move(scene)),
       corner_(geometry.voxels_of(scene_.blocks).low),
       known_(scene_.bricks.size()) {
@@ -81,9 +83,23 @@ BoxFinder::Verdict BoxFinder::judge(const Paint& paint, const Index3& block) con
   const Brick& brick = paint.brick;
   const IndexBox own = covered_voxels(geometry_, IndexBox::of(block), brick);
   if (std::min({own.size(0), own.size(1), own.size(2)}) <= 0) return {.is_known = true};
-  const Rounding rounding = rule_.at(rule_.leeway_in(block), brick.voxels.level, paint.span);
   return {true, !paint.occupancy.has_clear_cells || paint.occupancy.tints(brick.cells_around(own)),
-          precision_for(brick, own, optics_, paint.sensitivity, rounding)};
+          precision_of(paint, block, own)};
+}
+
+const Brick* BoxFinder::colour_brick_of(const Index3& block) const {
+  return scene_.colours.empty() ? nullptr : scene_.colours[scene_.blocks.offset(block)].get();
+}
+
+Precision BoxFinder::precision_of(const Paint& paint, const Index3& block, const IndexBox& own) const {
+  if (has_surfaces_) return Precision::floats;  // Their marcher takes any box, in doubles.
+  const Rounding rounding = rule_.at(rule_.leeway_in(block), paint.brick.voxels.level, paint.span);
+  const Precision precision = precision_for(paint.brick, own, optics_, paint.sensitivity, rounding);
+  if (!colouring_) return precision;
+  const Brick* colours = colour_brick_of(block);
+  const IndexBox coloured = colours ? covered_voxels(geometry_, IndexBox::of(block), *colours) : IndexBox{};
+  if (std::min({coloured.size(0), coloured.size(1), coloured.size(2)}) <= 0) return Precision::doubles;
+  return std::max(precision, colouring_->precision_in(*colours, coloured, rounding));
 }
 
 // Threads that race here only repeat each other's work.
@@ -114,8 +130,11 @@ void BoxFinder::divide(std::span<Block> blocks, int stripe_index, std::vector<Bo
   blocks = {blocks.begin(), outside.begin()};
   if (box.count() == 1 || draws_as_one(blocks, box, *paint)) {
     BoxToDraw drawn = describe(box, *paint, stripe_index);
-    for (const Block& block : blocks)
+    drawn.colouring = colouring_.get();
+    for (const Block& block : blocks) {
       drawn.precision = std::max(drawn.precision, verdict_on(*paint, block.at).precision);
+      if (block.paint) drawn.colour_brick = colour_brick_of(block.at);
+    }
     if (drawn.columns.first != drawn.columns.end) boxes.push_back(drawn);
     return;
   }
@@ -136,6 +155,7 @@ bool BoxFinder::draws_as_one(std::span<const Block> blocks, const IndexBox& box,
   int tinted = 0;
   for (const Block& block : blocks) {
     if (block.paint && block.paint != &paint) return false;
+    if (colouring_ && colour_brick_of(block.at) != colour_brick_of(blocks.front().at)) return false;
     tinted += block.paint != nullptr;
   }
   if (tinted < kLeastTintedShare * blocks.size() || !(widest_beam_pixels(box, paint) >= kLeastBeamPixels)) return false;

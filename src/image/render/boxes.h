@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "image/render/caster.h"
-#include "image/render/march.h"
+#include "image/render/colouring.h"
 #include "image/rounding/rounding_rule.h"
 
 namespace dlvr {
@@ -43,6 +43,8 @@ class BoxFinder {
   };
 
   const Paint* paint_of(const Index3& block) const;
+  const Brick* colour_brick_of(const Index3& block) const;
+  Precision precision_of(const Paint& paint, const Index3& block, const IndexBox& own) const;
   Verdict judge(const Paint& paint, const Index3& block) const;
   // Remembers it, if this is the block's own brick.
   Verdict verdict_on(const Paint& paint, const Index3& block) const;
@@ -55,6 +57,8 @@ class BoxFinder {
   const Stage& stage_;
   const Optics& optics_;
   RoundingRule rule_;
+  bool has_surfaces_;
+  std::unique_ptr<const Colouring> colouring_;
   Scene scene_;
   Index3 corner_;  // The scene's first voxel.
   std::map<const Brick*, Paint> paints_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "image/render/boxes.h"
+#include "image/render/surface_marcher.h"
 
 namespace dlvr {
 namespace {
@@ -30,6 +31,7 @@ class Caster::State {
  public:
   State(const Geometry& geometry, const View& view, std::shared_ptr<const Optics> optics, Scene scene)
       : stage_(geometry, view, scene.blocks),
+        surfaces_(view.surfaces ? std::make_unique<SurfaceMarcher>(geometry, view, scene.blocks, stage_) : nullptr),
         optics_(std::move(optics)),
         boxes_(geometry, view, stage_, *optics_, std::move(scene)) {}
 
@@ -43,11 +45,13 @@ class Caster::State {
       all = {std::min(all.first, box.columns.first), std::max(all.end, box.columns.end)};
     stripe.first_column = all.first;
     stripe.quads.resize((all.end - all.first) * kQuadsPerColumn);
+    if (surfaces_) return surfaces_->march(boxes, cancelled, stripe, pause);
     return march(stage_, *optics_, boxes, cancelled, stripe, pause);
   }
 
  private:
   Stage stage_;
+  std::unique_ptr<const SurfaceMarcher> surfaces_;
   std::shared_ptr<const Optics> optics_;
   BoxFinder boxes_;
 };

@@ -27,6 +27,8 @@ struct Scene {
   IndexBox blocks;
   // For each block of the box: a brick that covers it, at the level to draw it at, or null to leave it out.
   std::vector<std::shared_ptr<const Brick>> bricks;
+  // Likewise of the view's `colour_by` field, each at the level of the first. Null, or none at all, stands for no data.
+  std::vector<std::shared_ptr<const Brick>> colours;
 };
 
 // Draws a scene's blocks front to back. One caster may draw on many threads at once.

@@ -33,6 +33,8 @@ class Curve {
   // Stretch `next` at `value`, or at its end that is nearest to that.
   TransferPoint on_slope(size_t next, double value) const;
 
+  Rgb colour_at(double value) const { return on_slope(next_point(value), value).colour; }
+
   // Over values that run evenly from `low`, in stretch `first`, to `high`, in stretch `last`. Its cost grows with the
   // logarithm of the points between them.
   MeanOptics mean(double low, size_t first, double high, size_t last) const;

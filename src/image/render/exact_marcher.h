@@ -8,12 +8,12 @@
 
 namespace dlvr {
 
-// For one stripe. All that it is given must outlive it.
+// For one stripe, and for one `part` of its rays as Stage::kept_of counts them. All that it is given must outlive it.
 class ExactMarcher {
  public:
   ExactMarcher(const Stage& stage, const Optics& optics, const std::atomic<bool>& cancelled, Stripe& stripe,
-               const Pause& pause)
-      : stage_(stage), optics_(optics), cancelled_(cancelled), stripe_(stripe), pause_(pause) {}
+               const Pause& pause, int part)
+      : stage_(stage), optics_(optics), cancelled_(cancelled), stripe_(stripe), pause_(pause), part_(part) {}
 
   // Blends one block behind the light in the stripe.
   Work paint(const BoxToDraw& block);
@@ -22,10 +22,9 @@ class ExactMarcher {
   // Pixels count through the stripe's quads, and may repeat. Here the block may be a box of several.
   Work repaint(const BoxToDraw& block, std::span<const PixelQuad> before, std::span<int> pixels);
 
-  // On the stage.
-  struct Ray {
-    Vec3 start, direction;
+  struct Ray : StageRay {
     Index3 steepest_first;  // The axes.
+    RaySpan kept;
   };
 
  private:
@@ -40,6 +39,7 @@ class ExactMarcher {
   const std::atomic<bool>& cancelled_;
   Stripe& stripe_;
   const Pause& pause_;
+  int part_;
   int64_t steps_ = 0;
   std::vector<std::optional<Ray>> rays_;  // As the stripe's pixels run.
 };

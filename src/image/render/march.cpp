@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "common/volume/effort.h"
+#include "image/render/colouring.h"
 #include "image/render/exact_marcher.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -17,7 +18,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "image/render/blending-inl.h"
+#include "image/render/colouring-inl.h"
 #include "image/render/doubts-inl.h"
 #include "image/render/timing-inl.h"
 #include "image/render/voxel_offsets-inl.h"
@@ -71,8 +72,8 @@ class BoxPainter {
     const int first_beam = (box_.columns.first - stripe_.first_column) * kPacketsPerColumn / kPackets;
     for (int first = first_beam; first < end_beam_; first += kMaxBundles * kLanes) paint_from(first, cancelled);
     const double steps = kEffortPerClearStep * work_.samples + (1 - kEffortPerClearStep) * work_.pieces;
-    work_.effort = kEffortPerCrossing * work_.crossings + effort_share_in_beams(box_.pitch) * steps +
-                   effort_per_spread_sample(box_.pitch) * work_.samples;
+    work_.effort += kEffortPerCrossing * work_.crossings + effort_share_in_beams(box_.pitch) * steps +
+                    effort_per_spread_sample(box_.pitch) * work_.samples;
     return work_;
   }
 
@@ -151,7 +152,13 @@ class BoxPainter {
     TintedSteps tinted;
     sort_steps(optics, spans_ratios_, stations, batch_, tinted);
     const Run<kPackets> beams{batch_, {}, stripe_.quads.data(), first_packet};
-    work_.pieces += kRays * blend_steps(optics, gains_, tinted, beams);
+    if (box_.colouring) {
+      work_.pieces +=
+          kRays * blend_coloured_steps(box_, site_.grid.axes, scratch_.crossings, gains_.any, tinted, beams);
+      work_.effort += kEffortPerColouredStep * kRays * tinted.count;
+    } else {
+      work_.pieces += kRays * blend_steps(optics, gains_, tinted, beams);
+    }
     batch_[-1] = batch_[stations.count - 1];
   }
 
@@ -203,17 +210,26 @@ DLVR_PASS void clamp_light(Stripe& stripe) {
   }
 }
 
-Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
-                  const std::atomic<bool>& cancelled, Stripe& stripe, const Pause& pause) {
-  thread_local const auto scratch = std::make_unique<Scratch>();
-  // For the while, the stripe is a whole number of beams long.
-  const size_t quad_count = stripe.quads.size();
-  size_t beam_quads = 1;
-  for (const BoxToDraw& box : boxes) beam_quads = std::max<size_t>(beam_quads, beam_packets(box) / kPacketsPerQuad);
-  stripe.quads.resize((quad_count + beam_quads - 1) / beam_quads * beam_quads);
-  aim_rays(stage, stripe, scratch->rays);
-  Work work{.effort = kEffortPerRay * kQuadPixels * stripe.quads.size()};
-  ExactMarcher exact(stage, optics, cancelled, stripe, pause);
+// Narrows each ray to one of the parts that the cut leaves of it. Returns how many parts any of them has.
+int cut_rays(const Stage& stage, const Stripe& stripe, int part, Rays& rays) {
+  if (part > 0 && stage.clip) aim_rays(stage, stripe, rays);
+  rays.clipped = true;
+  int parts = 1;
+  for (int n = 0; n < rays.count * kLanes; ++n) {
+    const auto [x, y] = pixel_of(stripe, n);
+    const std::array<RaySpan, 2> kept = stage.kept_of(stage.ray_through(x, y));
+    if (!kept[1].empty()) parts = 2;
+    float &enter = rays.packets[n / kLanes].clip_enter[n % kLanes],
+          &leave = rays.packets[n / kLanes].clip_leave[n % kLanes];
+    enter = std::max<float>(kept[part].from, stage.clip ? enter : 0);
+    leave = std::min<float>(kept[part].to, stage.clip ? leave : kInfinity);
+  }
+  return parts;
+}
+
+Work paint_boxes(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
+                 const std::atomic<bool>& cancelled, ExactMarcher& exact, Scratch& scratch, Stripe& stripe) {
+  Work work;
   for (const BoxToDraw& box : boxes) {
     if (cancelled.load(std::memory_order_relaxed)) break;
     if (box.precision == Precision::doubles) {
@@ -224,11 +240,32 @@ Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxT
       const auto at = [&](int column) {
         return stripe.quads.begin() + (column - stripe.first_column) * kQuadsPerColumn;
       };
-      scratch->before.assign(at(box.columns.first), at(box.columns.end));
+      scratch.before.assign(at(box.columns.first), at(box.columns.end));
     }
-    scratch->doubtful.clear();
-    work += paint_box(beam_packets(box), stage, optics, box, cancelled, *scratch, stripe);
-    if (!scratch->doubtful.empty()) work += exact.repaint(box, scratch->before, scratch->doubtful);
+    scratch.doubtful.clear();
+    work += paint_box(beam_packets(box), stage, optics, box, cancelled, scratch, stripe);
+    if (!scratch.doubtful.empty()) work += exact.repaint(box, scratch.before, scratch.doubtful);
+  }
+  return work;
+}
+
+Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
+                  const std::atomic<bool>& cancelled, Stripe& stripe, const Pause& pause) {
+  thread_local const auto scratch = std::make_unique<Scratch>();
+  // For the while, the stripe is a whole number of beams long.
+  const size_t quad_count = stripe.quads.size();
+  size_t beam_quads = 1;
+  for (const BoxToDraw& box : boxes) beam_quads = std::max<size_t>(beam_quads, beam_packets(box) / kPacketsPerQuad);
+  stripe.quads.resize((quad_count + beam_quads - 1) / beam_quads * beam_quads);
+  aim_rays(stage, stripe, scratch->rays);
+  Work work{.effort = kEffortPerRay * kQuadPixels * stripe.quads.size()};
+  for (int part = 0, parts = 1; part < parts; ++part) {
+    if (stage.cutter) {
+      parts = cut_rays(stage, stripe, part, scratch->rays);
+      work.effort += kEffortPerCutRay * kQuadPixels * stripe.quads.size();
+    }
+    ExactMarcher exact(stage, optics, cancelled, stripe, pause, part);
+    work += paint_boxes(stage, optics, boxes, cancelled, exact, *scratch, stripe);
   }
   stripe.quads.resize(quad_count);
   clamp_light(stripe);

@@ -11,6 +11,8 @@
 
 namespace dlvr {
 
+class Colouring;
+
 enum class Precision : uint8_t {
   floats,
   checked,  // Floats, but for the rays whose samples rounding may have put on the wrong side of an edge of the data.
@@ -32,6 +34,9 @@ struct BoxToDraw {
   float widest_beam_pixels;
   float slip;  // How far a sample can be from its place, in voxels of the brick.
   Precision precision = Precision::floats;
+  // Set if colours come from a second field. Its brick is null where it has no data, which takes doubles.
+  const Colouring* colouring = nullptr;
+  const Brick* colour_brick = nullptr;
 };
 
 // From corner to corner of a quad.

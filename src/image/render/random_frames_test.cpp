@@ -83,6 +83,41 @@ class RandomFrames {
     return view;
   }
 
+  // Planes along the axes, almost so and oblique; and boxes inside the volume or reaching out of it.
+  Cut cut(const Geometry& geometry) {
+    Cut cut;
+    for (int n = any_of({0, 0, 1, 1, 3}); n > 0; --n) {
+      Vec3 normal = any_of({0.0, power(-9, -2), 3.0, 3.0}) * vector(-1, 1);
+      normal[random_() % 3] = any_of({-1, 1});
+      cut.planes.push_back({point(geometry), normal});
+    }
+    if (!cut.planes.empty() && one_in(2)) return cut;
+    const Vec3 one = point(geometry), other = point(geometry);
+    Box& box = cut.box.emplace(geometry.bounds_of(geometry.grid()));
+    for (int axis = 0; axis < 3; ++axis) {
+      if (!one_in(3)) box.min[axis] = std::min(one[axis], other[axis]);
+      if (!one_in(3)) box.max[axis] = std::max(one[axis], other[axis]);
+    }
+    return cut;
+  }
+
+  // Half of them have the very value of some voxels.
+  Surfaces surfaces(std::span<const float> values) {
+    std::set<double> places;
+    for (int n = any_of({1, 1, 2, 5}); n > 0; --n) {
+      const double one = values[random_() % values.size()], other = values[random_() % values.size()];
+      places.insert(!std::isfinite(one + other) ? 0 : one_in(2) ? one : std::lerp(one, other, between(0, 1)));
+    }
+    Surfaces surfaces{{}, {vector(-1, 1), between(0, 1), between(0, 1), between(0, 1)}, transfer(values, 1)};
+    for (const double place : places) {
+      surfaces.list.push_back({place, vector(0, 1), any_of({1.0, between(0.1, 1)}),
+                               any_of({Solid::none, Solid::none, Solid::above, Solid::below})});
+    }
+    return surfaces;
+  }
+
+  ColourBy colour_by(std::span<const float> values) { return {"second", transfer(values, 1)}; }
+
   Level level() { return random_() % kLevels; }
 
  private:
@@ -158,20 +193,29 @@ class RandomFrames {
   std::mt19937_64 random_;
 };
 
-std::vector<Light> draw_from_tiles(const VoxelSource& volume, const View& view, Level level) {
+std::shared_ptr<const Brick> brick_from_tiles(const VoxelSource& volume, const TileChooser& chooser, Level level) {
   const Geometry& geometry = volume.geometry();
   Voxels voxels{level, geometry.voxels_of(geometry.grid(), level), {}};
   for (int64_t n = 0; n < voxels.box.count(); ++n) voxels.values.push_back(volume.voxel(level, voxels.box.at(n)));
   std::string coded;
   const uint64_t checksum = encode_level(voxels.box, voxels.values, coded);
   const TileSet tiles(voxels.box, checksum, coded);
-  const TileSelection chosen = TileChooser(geometry, view).choose(tiles.index(), level, geometry.grid());
-  std::vector<Light> picture(view.rays().width * view.rays().height);
+  const TileSelection chosen = chooser.choose(tiles.index(), level, geometry.grid());
   voxels.box = tiles.index().crop_to(chosen);
-  if (voxels.box.count() == 0) return picture;
+  if (voxels.box.count() == 0) return nullptr;
   voxels.values.resize(voxels.box.count());
   tiles.decode(chosen, voxels.box, voxels.values);
-  const Scene scene{geometry.grid(), {geometry.block_count(), make_brick(geometry, std::move(voxels))}};
+  return make_brick(geometry, std::move(voxels));
+}
+
+std::vector<Light> draw_from_tiles(const VoxelSource& volume, const VoxelSource& second, const View& view,
+                                   Level level) {
+  const Geometry& geometry = volume.geometry();
+  Scene scene{geometry.grid(), {geometry.block_count(), brick_from_tiles(volume, {geometry, view}, level)}};
+  if (view.colour_by)
+    scene.colours.assign(geometry.block_count(),
+                         brick_from_tiles(second, TileChooser::for_colours(geometry, view), level));
+  std::vector<Light> picture(view.rays().width * view.rays().height);
   const Caster caster(geometry, view, make_optics(view.transfer), scene);
   Stripe stripe;
   for (int index = 0; index < stripe_count(view.rays().height); ++index) {
@@ -181,18 +225,20 @@ std::vector<Light> draw_from_tiles(const VoxelSource& volume, const View& view, 
   return picture;
 }
 
-// Whether the true pixel changes when the camera and the clip box move by a few roundings of a double.
-bool hangs_on_last_bits(const VoxelSource& volume, const View& view, const std::vector<Level>& levels, double x,
-                        double y) {
+// Whether the true pixel changes when the camera, the clip box and the cut move by a few roundings of a double.
+bool hangs_on_last_bits(const VoxelSource& volume, const VoxelSource& second, const View& view,
+                        const std::vector<Level>& levels, double x, double y) {
   const Box bounds = volume.geometry().bounds_of(volume.geometry().grid());
   const double doubt = 4e-15 * std::max({length(bounds.min), length(bounds.max), length(view.camera.position)});
-  const Light unmoved = Reference(volume, view).trace(levels, x, y);
+  const Light unmoved = Reference(volume, view, &second).trace(levels, x, y);
   for (int signs = 0; signs < 8; ++signs) {
     const Vec3 shift = doubt * Vec3{{signs & 1 ? 1.0 : -1.1, signs & 2 ? 1.2 : -1.3, signs & 4 ? 1.4 : -1.5}};
     View moved = view;
     moved.camera.position = view.camera.position + shift, moved.camera.target = view.camera.target + shift;
     moved.clip = Box{view.clip.value_or(bounds).min + shift, view.clip.value_or(bounds).max + shift};
-    const Light light = Reference(volume, moved).trace(levels, x, y);
+    for (CutPlane& plane : moved.cut.planes) plane.point = plane.point + shift;
+    if (view.cut.box) moved.cut.box = Box{view.cut.box->min + shift, view.cut.box->max + shift};
+    const Light light = Reference(volume, moved, &second).trace(levels, x, y);
     double change = std::abs(light.transmittance - unmoved.transmittance);
     for (int c = 0; c < 3; ++c) change = std::max(change, std::abs(light.colour[c] - unmoved.colour[c]));
     if (255 * change > 0.1) return true;
@@ -206,8 +252,13 @@ class RandomFramesTest : public testing::TestWithParam<int64_t> {
   void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
 };
 
+struct Kind {
+  bool fewer_rays = false, cut = false, surfaces = false, colour_by = false;
+  bool block_by_block = false;  // From whole bricks, in a scene each.
+};
+
 // Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
-void check_random_frames(bool has_fewer_rays) {
+void check_random_frames(const Kind& kind) {
   constexpr double kMostError = 0.3 + kMostTileBias;
   const uint64_t seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
   int64_t pixels = 0, unjudged = 0;
@@ -216,19 +267,25 @@ void check_random_frames(bool has_fewer_rays) {
     const Geometry geometry = random.geometry();
     const std::vector<float> values = random.values(geometry);
     const WholeVolume volume(geometry, values);
+    const std::vector<float> second_values = kind.colour_by ? random.values(geometry) : values;
+    const WholeVolume second(geometry, second_values);
     for (int frame = 0; frame < 8; ++frame) {
       View view = random.view(geometry, values);
-      if (has_fewer_rays) view = random.enlarged(view);
+      if (kind.fewer_rays) view = random.enlarged(view);
+      if (kind.cut) view.cut = random.cut(geometry);
+      if (kind.surfaces) view.show(random.surfaces(values));
+      if (kind.colour_by) view.colour_by = random.colour_by(second_values);
       const Level level = random.level();
       const std::vector<Level> levels = uniform_levels(geometry, level);
-      const std::vector<Light> picture = draw_from_tiles(volume, view, level);
-      const Reference reference(volume, view);
+      const std::vector<Light> picture = kind.block_by_block ? draw_picture(volume, view, levels, 1, &second)
+                                                             : draw_from_tiles(volume, second, view, level);
+      const Reference reference(volume, view, &second);
       double worst = 0;
       for (int n = 0; n < std::ssize(picture); ++n, ++pixels) {
         const auto [x, y] = place_of_ray(n, view);
         double error = pixel_error(reference, levels, x, y, picture[n]);
         if (error > kMostError) error = std::min(error, error_from_nearest_side(reference, levels, x, y, picture[n]));
-        if (error > kMostError && hangs_on_last_bits(volume, view, levels, x, y)) error = 0, ++unjudged;
+        if (error > kMostError && hangs_on_last_bits(volume, second, view, levels, x, y)) error = 0, ++unjudged;
         worst = std::max(worst, error);
       }
       EXPECT_LE(worst, kMostError) << fmt::format("seed {}, dataset {}, frame {}", seed, dataset, frame);
@@ -237,9 +294,27 @@ void check_random_frames(bool has_fewer_rays) {
   EXPECT_LT(unjudged, pixels / 50);
 }
 
-TEST_P(RandomFramesTest, EqualTheReference) { check_random_frames(false); }
+TEST_P(RandomFramesTest, EqualTheReference) { check_random_frames({}); }
 
-TEST_P(RandomFramesTest, EqualTheReferenceWithFewerRaysThanPixels) { check_random_frames(true); }
+TEST_P(RandomFramesTest, EqualTheReferenceWithFewerRaysThanPixels) { check_random_frames({.fewer_rays = true}); }
+
+TEST_P(RandomFramesTest, EqualTheReferenceWithCuts) { check_random_frames({.cut = true}); }
+
+TEST_P(RandomFramesTest, EqualTheReferenceInTheColoursOfASecondField) { check_random_frames({.colour_by = true}); }
+
+TEST_P(RandomFramesTest, EqualTheReferenceWithCutsAndColoursInManyScenes) {
+  check_random_frames({.fewer_rays = true, .cut = true, .colour_by = true, .block_by_block = true});
+}
+
+TEST(RandomSurfacesTest, EqualTheReference) { check_random_frames({.surfaces = true}); }
+
+TEST(RandomSurfacesTest, EqualTheReferenceWithCutsAndColours) {
+  check_random_frames({.fewer_rays = true, .cut = true, .surfaces = true, .colour_by = true});
+}
+
+TEST(RandomSurfacesTest, EqualTheReferenceWithCutsInManyScenes) {
+  check_random_frames({.cut = true, .surfaces = true, .block_by_block = true});
+}
 
 INSTANTIATE_TEST_SUITE_P(Targets, RandomFramesTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
                          [](const auto& target) { return hwy::TargetName(target.param); });

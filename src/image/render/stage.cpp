@@ -62,6 +62,7 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
       centre_row((view.rays().height - 1) / 2.0),
       row_pitch(2 * axes.half_height / view.rays().height / (orthographic ? step_length : 1)),
       column_pitch(row_pitch * view.ray_aspect()),
+      cutter(cutter_for(view.cut, geometry, blocks)),
       corner_(blocks.low),
       width_(view.rays().width),
       height_(view.rays().height) {
@@ -209,6 +210,27 @@ double Stage::widest_pitch_in(const Box& box) const {
     farthest[axis] = std::max(eye[axis] - box.min[axis], box.max[axis] - eye[axis]) / voxels_per_step[axis];
   }
   return wider_pitch() * (length(farthest) + (1 << kCoarsest));  // A last step may reach that far outside.
+}
+
+// A ray that the vector kernel takes to lie in a face must lie in it here too, or no block would own it.
+StageRay Stage::ray_through(int column, int row) const {
+  const Vec3 aside = column_pitch * (column - centre_column) * axes.right + row_pitch * (centre_row - row) * axes.up;
+  const Vec3 direction = orthographic ? axes.forward : unit(axes.forward + aside);
+  StageRay ray{};
+  for (int axis = 0; axis < 3; ++axis) {
+    const double scale = voxels_per_step[axis];
+    ray.direction[axis] = std::abs(direction[axis]) < kFlat ? 0 : direction[axis] * scale;
+    ray.start[axis] = eye[axis] + (orthographic ? aside[axis] * scale : 0);
+    ray.start[axis] += skipped_steps * ray.direction[axis];
+  }
+  return std::isfinite(dot(ray.start, ray.direction)) ? ray : StageRay{{{-1, -1, -1}}, {}};
+}
+
+std::optional<RayCutter> cutter_for(const Cut& cut, const Geometry& geometry, const IndexBox& blocks) {
+  if (cut.empty()) return std::nullopt;
+  const Box bounds = geometry.bounds_of(blocks);
+  if (!cut.touches(bounds)) return std::nullopt;
+  return RayCutter(cut.touching(bounds), bounds.min, geometry.spacing, std::ranges::min(geometry.spacing));
 }
 
 double Stage::longest_time() const {

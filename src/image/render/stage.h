@@ -17,6 +17,15 @@ struct alignas(4) Columns {
   int16_t first = 0, end = 0;
 };
 
+struct StageRay {
+  Vec3 start, direction;
+
+  Vec3 at(double time) const { return start + time * direction; }
+};
+
+// For the rays on the stage of some blocks. Nothing unless the cut touches those.
+std::optional<RayCutter> cutter_for(const Cut& cut, const Geometry& geometry, const IndexBox& blocks);
+
 class Stage {
  public:
   // A position is uncertain by this share of the numbers that went into it.
@@ -44,6 +53,14 @@ class Stage {
   // No ray leaves the scene later.
   double longest_time() const;
 
+  StageRay ray_through(int column, int row) const;
+
+  // What the cut leaves of a ray.
+  std::array<RaySpan, 2> kept_of(const StageRay& ray) const {
+    constexpr RaySpan kWhole{0, 1e30};
+    return cutter ? cutter->keep(ray.start, ray.direction, kWhole) : std::array{kWhole, RaySpan{}};
+  }
+
   // Whether every ray keeps its place along an axis.
   bool is_flat(int axis) const { return orthographic && std::abs(axes.forward[axis]) < kFlat; }
 
@@ -63,6 +80,7 @@ class Stage {
   // The one of y and z along which a packet's samples lie closer together.
   int thin_axis = 2;
   std::optional<Box> clip;  // Only if it cuts the scene.
+  std::optional<RayCutter> cutter;
 
  private:
   struct HalfSpace;

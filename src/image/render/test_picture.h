@@ -64,12 +64,14 @@ inline void blend_behind(const Stripe& stripe, const View& view, std::vector<Lig
 
 // One light for each ray.
 inline std::vector<Light> draw_picture(const VoxelSource& volume, const View& view, const std::vector<Level>& levels,
-                                       int edge) {
+                                       int edge, const VoxelSource* colours = nullptr) {
   std::vector<Light> picture(view.rays().width * view.rays().height);
   const auto optics = make_optics(view.transfer);
   Stripe stripe;
   for (const IndexBox& blocks : scenes_in_order(volume.geometry(), view.camera, edge)) {
-    const Caster caster(volume.geometry(), view, optics, make_scene(volume, blocks, levels));
+    Scene scene = make_scene(volume, blocks, levels);
+    if (view.colour_by) scene.colours = make_scene(*colours, blocks, levels).bricks;
+    const Caster caster(volume.geometry(), view, optics, std::move(scene));
     for (int index = 0; index < stripe_count(view.rays().height); ++index) {
       caster.draw(index, false, stripe);
       blend_behind(stripe, view, picture);

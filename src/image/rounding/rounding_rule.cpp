@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/volume/picture_kind.h"
+
 namespace dlvr {
 namespace {
 
@@ -23,6 +25,7 @@ constexpr double kScatteredInterpolation = 1.0 / 64, kScatteredSlip = 1.0 / 256;
 constexpr double kDriftOfVariedSamples = 0.25;
 
 constexpr RoundingRule::Clearance kFarFromPlanes{0.5, 0.5, 0.5, 0.5};
+constexpr RoundingRule::Clearance kNoPlanes{kInfinity, kInfinity, kInfinity, kInfinity};
 
 // In radians. Beyond it, the samples of neighbouring rays no longer keep to one plane.
 constexpr double kNearAxis = 0.05;
@@ -71,15 +74,12 @@ double span_of(const Geometry& geometry, const IndexBox& voxels, Level level) {
 
 RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const SensitivityTable& table)
     : geometry_(geometry),
-      drawn_(geometry.bounds_of(geometry.grid())),
+      cut_(view.cut),
+      drawn_(drawn_box(geometry, view)),
       eye_(view.camera.position),
       step_(std::ranges::min(geometry.spacing)),
       voxel_edge_(std::ranges::max(geometry.spacing)),
       depth_per_length_(table.depth_per_length()) {
-  for (int axis = 0; view.clip && axis < 3; ++axis) {
-    drawn_.min[axis] = std::max(drawn_.min[axis], view.clip->min[axis]);
-    drawn_.max[axis] = std::min(drawn_.max[axis], view.clip->max[axis]);
-  }
   longest_ray_ = length(drawn_.max - drawn_.min);
   const CameraAxes axes(view.camera);
   const double corner = axes.half_height * std::hypot(1.0, 1.0 * view.width / view.height);
@@ -133,8 +133,29 @@ RoundingRule::Clearance RoundingRule::clearance_of(int axis, double place) const
   return clearance;
 }
 
+// A face that leans from the planes of centres scatters its samples.
+RoundingRule::Clearance RoundingRule::clearance_of_cut(const Box& block) const {
+  Clearance clearance = kNoPlanes;
+  if (!cut_.touches(block)) return clearance;
+  Cut near = cut_.touching(block);
+  if (near.box) std::ranges::copy(faces_of(*near.box), std::back_inserter(near.planes));
+  const Vec3 half = 0.5 * (block.max - block.min), middle = block.min + half;
+  for (const CutPlane& plane : near.planes) {
+    const Vec3 normal = unit(plane.normal), tilts = distances_from_axes(normal);
+    const auto axis = static_cast<int>(std::ranges::min_element(tilts) - tilts.begin());
+    const double place = middle[axis] + dot(normal, plane.point - middle) / normal[axis];
+    if (tilts[axis] > kNearAxis || !std::isfinite(place)) continue;
+    Clearance of_plane = clearance_of(axis, place);
+    for (Level level = 0; level < kLevels; ++level)
+      of_plane[level] -= 2 * tilts[axis] * length(half) / (geometry_.spacing[axis] * (1 << level));
+    narrow(clearance, of_plane);
+  }
+  return clearance;
+}
+
 RoundingRule::Leeway RoundingRule::leeway_in(const Index3& block) const {
-  Leeway leeway{.on_faces = kFarFromPlanes};
+  Leeway leeway{.on_faces = kFarFromPlanes, .on_cut = kNoPlanes};
+  if (!cut_.empty()) leeway.on_cut = clearance_of_cut(geometry_.bounds_of(IndexBox::of(block)));
   Vec3 gaps{};  // Between the eye and the block.
   for (int axis = 0; axis < 3; ++axis) {
     const double edge = geometry_.block * geometry_.spacing[axis];
@@ -156,8 +177,9 @@ RoundingRule::Leeway RoundingRule::leeway_in(const Index3& block) const {
 Rounding RoundingRule::at(const Leeway& leeway, Level level, double span) const {
   const double slip = kSlipPerSpan * span, voxel = 1 << level, block_edge = geometry_.block * voxel_edge_;
   // Pinned samples have no slip. But no sample may be pinned across the plane, and their differences still round.
-  const bool faces_are_clear =
-      leeway.on_faces[level] >= std::max((kPinReachSlips + 1) * slip / voxel, kInterpolationError / kMostRoundingError);
+  const bool faces_are_clear = leeway.on_faces[level] >= std::max((kPinReachSlips + 1) * slip / voxel,
+                                                                  kInterpolationError / kMostRoundingError) &&
+                               leeway.on_cut[level] >= kClearSlips * slip / voxel;
   const bool axis_is_clear = leeway.on_axis[level] >= kClearSlips * slip / voxel;
   const bool moves_across_planes = leeway.along_axis >= slip;
   const bool keeps_off_planes = faces_are_clear && (moves_across_planes || axis_is_clear);

@@ -63,6 +63,7 @@ class RoundingRule {
     Clearance on_faces{};    // Samples on faces, or at the eye, stay there when their rays move,
     Clearance on_axis{};     // and those of a ray along that axis stay in their planes.
     Clearance from_steps{};  // Of a few planes from the ends of that ray's steps, counted in steps.
+    Clearance on_cut{};      // Of the samples on a cut's faces, which are not pinned.
   };
   Leeway leeway_in(const Index3& block) const;
 
@@ -74,7 +75,10 @@ class RoundingRule {
   // The steps' ends may be up to `doubt` from those of a ray from the eye along the axis.
   Clearance clearance_from_steps(int axis, double doubt) const;
 
+  Clearance clearance_of_cut(const Box& block) const;
+
   Geometry geometry_;
+  Cut cut_;
   Box drawn_;  // The volume inside the clip box.
   Vec3 eye_;
   double farthest_;  // From the eye to any of that.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
+
+#include "image/score/surface_looks.h"
 
 namespace dlvr {
 namespace {
@@ -45,9 +48,9 @@ Patchiness find_patchiness(const Summary& summary, const BandOptics& optics) {
 
 }  // namespace
 
-Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const Transfer& transfer)
-    : sensitivities(transfer) {
-  const Palette palette(transfer, block_length(geometry));
+Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const View& view)
+    : sensitivities(view.transfer), transfer_(view.transfer), surfaces_(view.surfaces) {
+  const Palette palette(transfer_, block_length(geometry));
   int32_t count = 0;
   index_of_block.reserve(summaries.size());
   for (const Summary& summary : summaries) {
@@ -57,7 +60,13 @@ Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const
   shown.reserve(count);
   const ErrorModel model(geometry.block);
   for (size_t block = 0; block < summaries.size(); ++block) {
-    if (index_of_block[block] != kClear) add(summaries[block], palette, model);
+    if (index_of_block[block] == kClear) continue;
+    if (surfaces_) {
+      std::tie(clouds.emplace_back(), shown.emplace_back()) =
+          look_of_surfaces(summaries[block], *surfaces_, geometry.block);
+    } else {
+      add(summaries[block], palette, model);
+    }
   }
   patchy.shrink_to_fit();
   meet_neighbours(geometry.grid());

@@ -35,7 +35,9 @@ struct Look {
 
 // The looks of the blocks that can add anything at level 0.
 struct Looks {
-  Looks(const Geometry& geometry, std::span<const Summary> summaries, const Transfer& transfer);
+  Looks(const Geometry& geometry, std::span<const Summary> summaries, const View& view);
+
+  bool are_of(const View& view) const { return transfer_ == view.transfer && surfaces_ == view.surfaces; }
 
   static constexpr size_t kMostBytesPerBlock = sizeof(int32_t) + sizeof(Cloud) + sizeof(Look) + sizeof(Patchiness);
   size_t bytes() const;
@@ -51,6 +53,9 @@ struct Looks {
  private:
   void add(const Summary& summary, const Palette& palette, const ErrorModel& model);
   void meet_neighbours(const IndexBox& grid);
+
+  Transfer transfer_;
+  std::optional<Surfaces> surfaces_;
 };
 
 }  // namespace dlvr

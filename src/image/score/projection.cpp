@@ -45,6 +45,9 @@ Projection::Projection(const Geometry& geometry, const View& view)
   bounds_ = {side(axes_.right, half_width_), side(-1 * axes_.right, half_width_), side(axes_.up, half_height_),
              side(-1 * axes_.up, half_height_), std::pair(axes_.forward, 0.0)};
   for (int axis = 0; axis < 3; ++axis) place_faces(geometry, view, axis);
+  if (view.cut.empty()) return;
+  const double length = block_length(geometry);
+  cutter_.emplace(view.cut, view.camera.position, Vec3{{length, length, length}}, length);
 }
 
 void Projection::place_faces(const Geometry& geometry, const View& view, int axis) {

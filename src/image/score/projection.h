@@ -61,6 +61,9 @@ class Projection {
 
   Ray ray(double column, double row) const;
 
+  // For those rays. Nothing if the view has no cut.
+  const std::optional<RayCutter>& cutter() const { return cutter_; }
+
   // The same ray, in blocks from the grid's corner.
   Ray in_grid(const Ray& ray) const;
 
@@ -84,6 +87,7 @@ class Projection {
   double last_column_, last_row_;
   double zoom_;                                    // Pixels for each unit of length, at depth 1 under perspective.
   std::array<std::pair<Vec3, double>, 5> bounds_;  // Rays stay where dot(first, position) + second >= 0.
+  std::optional<RayCutter> cutter_;
   IndexBox blocks_;
   std::array<std::vector<double>, 3> faces_;
   Vec3 corner_, block_size_;

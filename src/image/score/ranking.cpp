@@ -9,6 +9,8 @@
 
 #include "common/base/check.h"
 #include "common/view/stripe.h"
+#include "common/volume/effort.h"
+#include "common/volume/picture_kind.h"
 #include "image/score/exact_share.h"
 #include "image/score/survey.h"
 
@@ -35,6 +37,9 @@ constexpr float kLeastSaving = 0.05f;  // Of a block's effort, by coarsening. Sm
 // Scores fall by this share from the lowest id to the highest. That is too slight to matter, but shows in a manifest's
 // three digits, so that the blocks of a uniform slab, seen without perspective, do not all score the same.
 constexpr float kTilt = 0.03f;
+
+// What coarsening a second field is taken to cost, as a share of leaving the block out. Its summaries are not asked.
+constexpr std::array kErrorOfColours{0.0f, 2e-4f, 1e-3f, 4e-3f};
 
 // Absurd views overflow, and must still give numbers that can be sorted and summed.
 float bounded(float value, float least = 0) { return value > least ? std::min(value, 1e20f) : least; }
@@ -107,6 +112,8 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
   block.missing_error =
       bounded(kErrorScale * footprint.rays * setting.exposure * alpha * alpha / survey.foreground_pixels,
               2 * block.error[kCoarsest]);
+  for (Level level = 1; layout.effort_of_colour > 0 && level < kLevels; ++level)
+    block.error[level] += kErrorOfColours[level] * block.missing_error;
   float coarser = 1;
   for (float& effort : std::views::reverse(block.effort)) coarser = effort = bounded(effort, coarser);
   block.pixels =
@@ -144,32 +151,31 @@ Ranking sorted_by_score(const Ranking& blocks) {
 }  // namespace
 
 struct Ranker::State {
-  std::shared_ptr<const Looks> looks_under(const Transfer& transfer);
+  std::shared_ptr<const Looks> looks_under(const View& view);
 
   const Geometry geometry;
   const std::span<const Summary> summaries;
   std::mutex mutex;
-  std::list<std::pair<Transfer, std::shared_ptr<const Looks>>> recent;  // The newest first.
+  std::list<std::shared_ptr<const Looks>> recent;  // The newest first.
 };
 
-std::shared_ptr<const Looks> Ranker::State::looks_under(const Transfer& transfer) {
+std::shared_ptr<const Looks> Ranker::State::looks_under(const View& view) {
   {
     const std::scoped_lock lock(mutex);
-    const auto found =
-        std::ranges::find(recent, transfer, [](const auto& entry) -> const Transfer& { return entry.first; });
+    const auto found = std::ranges::find_if(recent, [&](const auto& looks) { return looks->are_of(view); });
     if (found != recent.end()) {
       recent.splice(recent.begin(), recent, found);
-      return found->second;
+      return *found;
     }
   }
-  auto looks = std::make_shared<const Looks>(geometry, summaries, transfer);
+  auto looks = std::make_shared<const Looks>(geometry, summaries, view);
 
   const std::scoped_lock lock(mutex);
-  recent.emplace_front(transfer, looks);
+  recent.push_front(looks);
   size_t bytes = 0;
-  for (const auto& [_, kept] : recent) bytes += kept->bytes();
+  for (const auto& kept : recent) bytes += kept->bytes();
   while (recent.size() > kMostKeptTransfers || bytes > kKeptBytesPerBlock * summaries.size()) {
-    bytes -= recent.back().second->bytes();
+    bytes -= recent.back()->bytes();
     recent.pop_back();
   }
   return looks;
@@ -183,9 +189,15 @@ Ranker::~Ranker() = default;
 
 Ranking Ranker::rank(const View& view) const {
   const Geometry& geometry = state_->geometry;
-  const auto looks = state_->looks_under(view.transfer);
+  const auto looks = state_->looks_under(view);
   const Projection projection(geometry, view);
-  const std::vector<Listed> listed = list_blocks(geometry.grid(), projection, *looks);
+  std::vector<Listed> listed = list_blocks(geometry.grid(), projection, *looks);
+  if (const PictureKind kind(geometry, view); !kind.shows_all()) {
+    std::erase_if(listed, [&](const Listed& block) {
+      const Summary& summary = state_->summaries[block.id];
+      return !kind.shows(geometry.bounds_of(IndexBox::of(block.at)), summary.min, summary.max);
+    });
+  }
   if (listed.empty()) return {};
 
   PixelRect rect;
@@ -193,14 +205,18 @@ Ranking Ranker::rank(const View& view) const {
   const Survey survey = take_survey(geometry.grid(), projection, rect, *looks);
   const bool has_gaps =
       std::ranges::any_of(view.transfer.points, [](const TransferPoint& point) { return point.opacity == 0; });
-  const SceneLayout layout(geometry, projection.blocks(), has_gaps);
+  SceneLayout layout(geometry, projection.blocks(), has_gaps);
+  layout.has_surfaces = view.surfaces.has_value();
+  layout.effort_of_colour = view.colour_by ? kEffortPerColouredStep : 0;
   const ExactShares exact(geometry, view, looks->sensitivities);
   Ranking blocks;
   blocks.reserve(listed.size());
   Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
   for (const Listed& block : listed) {
     if (const Glimpse& glimpse = survey.glimpses[block.look]; glimpse.seen_weight > 0) setting = setting_of(glimpse);
-    const Float4 exact_share = exact.of(block.at, state_->summaries[block.id], looks->shown[block.look].sensitivity);
+    const Float4 exact_share =
+        view.surfaces ? Float4{}
+                      : exact.of(block.at, state_->summaries[block.id], looks->shown[block.look].sensitivity);
     blocks.push_back(assess(block, setting, *looks, survey, layout, exact_share));
     blocks.back().is_on_edge = is_on_edge(block.at, projection.blocks());
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();

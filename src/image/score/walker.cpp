@@ -3,6 +3,24 @@
 #include <algorithm>
 
 namespace dlvr {
+namespace {
+
+std::span<Passage> within(std::span<Passage> passages, const std::array<RaySpan, 2>& spans) {
+  size_t count = 0;
+  for (const Passage whole : passages) {
+    Passage& kept = passages[count] = {whole.look, whole.start, 0};
+    for (const RaySpan& span : spans) {
+      const float from = std::max<float>(whole.start, span.from),
+                  to = std::min<float>(whole.start + whole.length, span.to);
+      if (kept.length == 0) kept.start = from;
+      kept.length += std::max(to - from, 0.0f);
+    }
+    count += kept.length > 0;
+  }
+  return passages.first(count);
+}
+
+}  // namespace
 
 Walker::Walker(const IndexBox& grid, const Projection& projection, const Looks& looks)
     : grid_(grid),
@@ -44,6 +62,9 @@ Trail Walker::walk(const Ray& ray) {
     count += std::abs(last - first);
   }
   Trail trail{merge_axes(grid_.offset(block), strides, count, leave - enter)};
+  if (const auto& cutter = projection_.cutter())
+    trail.passages =
+        within(trail.passages, cutter->keep(ray.start + enter * ray.direction, ray.direction, {0, leave - enter}));
   const Ray in_grid = projection_.in_grid({ray.start + enter * ray.direction, ray.direction});
   for (int axis = 0; axis < 3; ++axis) {
     trail.entry[axis] = kPatchesPerEdge * in_grid.start[axis];

@@ -29,28 +29,6 @@ constexpr float kStartsAmongGaps = 0.27f;
 
 constexpr Float4 kWayToCoarsest{0, 0.22f, 0.53f, 1};  // For the share of straddling cells, by level.
 
-// How a block's volume and cells lie about one value. Lanes run by level.
-struct Split {
-  float share_below = 0;
-  Float4 straddling{};
-};
-
-Split split_at(const Summary& summary, double value) {
-  Split split;
-  if (value < summary.min) return split;
-  const float position = value < summary.max ? band_position(summary, value) : kBands;
-  const int band = std::min<int>(position, kBands - 1);
-  const float part = position - band;
-  for (int n = 0; n < band; ++n) split.share_below += from_log_byte(summary.share[n]);
-  split.share_below += part * from_log_byte(summary.share[band]);
-  const auto straddling = [&](const std::array<LogByte, kBands>& shares) {
-    return std::lerp(from_log_byte(shares[band]), band + 1 < kBands ? from_log_byte(shares[band + 1]) : 0.0f, part);
-  };
-  const float finest = straddling(summary.straddling[0]), coarsest = straddling(summary.straddling[1]);
-  split.straddling = finest + kWayToCoarsest * (coarsest - finest);
-  return split;
-}
-
 // The part of the straddling cells' volume that lies below the value. The rarer side has the smaller part.
 float part_below(const Split& split, float total) {
   const float below = std::sqrt(split.share_below), above = std::sqrt(std::max(total - split.share_below, 1e-9f));
@@ -67,7 +45,36 @@ Float4 slopes_per_cell(const Summary& summary, const BandOptics& optics) {
   return finest + kWayToCoarsest * (coarsest - finest);
 }
 
+// Rays stop at an opaque surface, which this leaves out.
+std::array<float, kLevels> effort_of_surfaces(const Footprint& footprint, const Fullness& fullness,
+                                              const SceneLayout& layout) {
+  constexpr Float4 kCellsPerStep{0.375f, 0.6f, 0.75f, 0.75f};
+  const Float4 steps = footprint.path * layout.steps_per_edge;
+  const Float4 of_rays =
+      float{kEffortPerSurfaceRay} * layout.aims_per_block + float{kEffortPerSurfaceCrossing} * layout.starts_per_block;
+  const Float4 of_steps = float{kEffortPerSurfaceCell} * kCellsPerStep +
+                          float{kEffortPerExactStep} * std::bit_cast<Float4>(fullness.of_cells);
+  const float of_hits = float{kEffortPerSurfaceHit} * footprint.path * fullness.hits;
+  return std::bit_cast<std::array<float, kLevels>>(footprint.rays * of_rays + steps * of_steps + of_hits);
+}
+
 }  // namespace
+
+Split split_at(const Summary& summary, double value) {
+  Split split;
+  if (value < summary.min) return split;
+  const float position = value < summary.max ? band_position(summary, value) : kBands;
+  const int band = std::min<int>(position, kBands - 1);
+  const float part = position - band;
+  for (int n = 0; n < band; ++n) split.share_below += from_log_byte(summary.share[n]);
+  split.share_below += part * from_log_byte(summary.share[band]);
+  const auto straddling = [&](const std::array<LogByte, kBands>& shares) {
+    return std::lerp(from_log_byte(shares[band]), band + 1 < kBands ? from_log_byte(shares[band + 1]) : 0.0f, part);
+  };
+  const float finest = straddling(summary.straddling[0]), coarsest = straddling(summary.straddling[1]);
+  split.straddling = finest + kWayToCoarsest * (coarsest - finest);
+  return split;
+}
 
 Fullness fullness_of(const Summary& summary, const Palette& palette, const BandOptics& optics) {
   float clear_volume = 0;
@@ -91,7 +98,7 @@ Fullness Fullness::times(float factor) const {
   const auto scaled = [=](float share) {
     return std::min(factor * share / (1 + std::min(factor - 1, 0.0f) * share), 1.0f);
   };
-  Fullness part{scaled(of_volume)};
+  Fullness part{.of_volume = scaled(of_volume), .hits = factor * hits};
   for (Level level = 0; level < kLevels; ++level) {
     part.of_cells[level] = scaled(of_cells[level]);
     part.slopes_per_cell[level] = factor * slopes_per_cell[level];
@@ -122,6 +129,7 @@ SceneLayout::SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bo
 
 std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness, Float4 exact_share,
                                           const SceneLayout& layout) {
+  if (layout.has_surfaces) return effort_of_surfaces(footprint, fullness, layout);
   // A block that the clip box cuts looks smaller than its distance says.
   const float pixels_across = std::max(std::sqrt(footprint.rays / kMeanOutlineArea), 1.0f);
   const auto widened = [&](float pixels) { return (1 + pixels / pixels_across) * (1 + pixels / pixels_across); };
@@ -146,7 +154,7 @@ std::array<float, kLevels> predict_effort(const Footprint& footprint, const Full
   const Float4 pieces = larger(kLeastPiecesPerStep * blended, blended + slopes);
   const Float4 total = float{kEffortPerRay} * layout.aims_per_block * lanes + float{kEffortPerCrossing} * starts +
                        (kPerClear * in_beams + spread) * (steps + starts) * sampled +
-                       (1 - kPerClear) * in_beams * steps * pieces;
+                       (1 - kPerClear) * in_beams * steps * pieces + layout.effort_of_colour * steps * blended;
 
   // At least one ray is counted, since the survey can lose its way among very flat cells.
   const Float4 exact_steps = std::max(footprint.path, 1.0f) * steps_by_level + footprint.rays;

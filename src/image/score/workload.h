@@ -7,12 +7,21 @@
 
 namespace dlvr {
 
+// How a block's volume and cells lie about one value. Lanes run by level.
+struct Split {
+  float share_below = 0;
+  Float4 straddling{};
+};
+
+Split split_at(const Summary& summary, double value);
+
 // How much of a block has opacity, and so cannot be skipped.
 struct Fullness {
   float of_volume = 1;
   std::array<float, kLevels> of_cells{1, 1, 1, 1};  // By level.
   // By level: how many slopes of the transfer function start within a cell's range of values, on average.
   std::array<float, kLevels> slopes_per_cell{};
+  float hits = 0;  // How many surfaces a ray meets in a block's edge.
 
   // Of a part of the block that has this many times its usual structure.
   Fullness times(float factor) const;
@@ -29,6 +38,8 @@ struct SceneLayout {
   SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps);
 
   int block_edge;
+  bool has_surfaces = false;
+  float effort_of_colour = 0;  // For each step with an opacity.
   // By level.
   Float4 steps_per_edge{};
   Float4 aims_per_block{}, starts_per_block{};  // The shares of blocks for which a ray is aimed anew, and starts anew.

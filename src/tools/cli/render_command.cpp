@@ -44,6 +44,15 @@ Json changes_of(const RenderOptions& options) {
   return changes;
 }
 
+void fill_surfaces(Json& surfaces, const Json& fill) {
+  if (surfaces.empty()) throw Fault(FaultKind::bad_input, "bad_request", "--fill needs --surfaces");
+  if (!surfaces.is_array()) surfaces = Json::array({surfaces});
+  for (Json& surface : surfaces) {
+    if (!surface.is_object()) surface = {{"value", surface}};
+    surface["fill"] = fill;
+  }
+}
+
 Json build_request(const RenderOptions& options, FrameRequest& saved) {
   Json request = read_request(options.input, saved), changes = changes_of(options);
   if (!JsonField(request).find("dataset") && !changes.contains("dataset")) {
@@ -56,7 +65,12 @@ Json build_request(const RenderOptions& options, FrameRequest& saved) {
     changes.erase(part);
   }
   if (changes.contains("full_detail")) changes.emplace("limit_ms", kMaxLimitMs);
+  // Another field needs a range of its own.
+  if (changes.contains("/colour_by/dataset"_json_pointer)) request.erase("colour_by");
+  const Json fill = changes.value("fill", Json());
+  changes.erase("fill");
   request.merge_patch(changes);
+  if (!fill.is_null()) fill_surfaces(request["surfaces"], fill);
   return request;
 }
 
@@ -130,15 +144,35 @@ void add_request_options(CLI::App& command, Json& changes) {
   add(Three(), "--clip-min", "/clip/min", "The clip box's low corner, as X,Y,Z");
   add(Three(), "--clip-max", "/clip/max", "The clip box's high corner");
   add(Three(), "--background", "/background", "R,G,B, each from 0 to 1");
+  add(std::string(), "--colour-by", "/colour_by/dataset", "A dataset beside this one, to take the colours from");
+  add(std::string(), "--colour-map", "/colour_by/colormap", "As --colormap, for that dataset");
+  add(std::string(), "--colour-scale", "/colour_by/scale", "As --scale, for that dataset");
+  add(Two(), "--colour-range", "/colour_by/range", "As --range, for that dataset");
+  add(std::vector<double>(), "--surfaces", "/surfaces", "Draw lit surfaces at these values, as A,B,...")
+      ->allow_extra_args(false);
+  add(std::string(), "--fill", "/fill", "Make the surfaces solid above or below their values");
+  add(Three(), "--cut-min", "/cut/box/min", "The low corner of a box to cut away, as X,Y,Z");
+  add(Three(), "--cut-max", "/cut/box/max", "Its high corner");
+  add(Three(), "--cut-centre", "/cut/centre", "The inner corner of --cut-octant (the volume's centre)");
+  const auto add_planes = [&changes](const std::vector<std::array<double, 6>>& planes) {
+    for (const auto& [x, y, z, a, b, c] : planes)
+      changes["cut"]["planes"].push_back({{"point", {x, y, z}}, {"normal", {a, b, c}}});
+  };
   command
-      .add_flag_callback(
-          "--full-detail", [&changes] { changes["full_detail"] = true; },
-          "Draw every block at level 0 and with every ray, in up to 10 minutes, or fail")
+      .add_option_function<std::vector<std::array<double, 6>>>(
+          "--cut-plane", add_planes, "Cut away the side that the normal points to; it may be repeated")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("X,Y,Z,NX,NY,NZ")
       ->group("The picture");
-  command
-      .add_flag_callback(
-          "--every-ray", [&changes] { changes["every_ray"] = true; }, "Cast a ray for each pixel, or be refused")
-      ->group("The picture");
+  const auto flag = [&](const char* name, const char* pointer, const char* help) {
+    const auto set = [&changes, pointer] { changes[Json::json_pointer(pointer)] = true; };
+    command.add_flag_callback(name, set, help)->group("The picture");
+  };
+  flag("--cut-octant", "/cut/octant", "Cut away the octant that faces the camera");
+  flag("--transparent", "/transparent", "Save RGBA, with no background");
+  flag("--full-detail", "/full_detail", "Draw every block at level 0 and with every ray, in up to 10 minutes, or fail");
+  flag("--every-ray", "/every_ray", "Cast a ray for each pixel, or be refused");
 }
 
 const Command kRender(Topic::pictures, [](CLI::App& program) {

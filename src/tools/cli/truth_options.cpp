@@ -29,6 +29,13 @@ void TruthOptions::add_to(CLI::App& command) {
   group.add_option("--threads", threads_, "For checking (default: one a core)")->check(CLI::Range(1, 4096));
 }
 
+TruthOptions TruthOptions::of_second_field(const std::filesystem::path& file) const {
+  TruthOptions second;
+  second.memory_mb_ = memory_mb_;
+  if (!file.empty()) second.files_ = {file};
+  return second;
+}
+
 // A single file stands for whichever timestep is asked for.
 std::unique_ptr<VolumeSource> TruthOptions::open_file(uint32_t timestep) const {
   if (files_.size() > 1 && timestep >= files_.size())

@@ -26,6 +26,9 @@ class TruthOptions {
   std::unique_ptr<VoxelSource> open(const std::optional<Access>& access, const Dataset& dataset, uint32_t timestep,
                                     double rays) const;
 
+  // The same options for a second field: from `file`, or from the cluster if that is empty.
+  TruthOptions of_second_field(const std::filesystem::path& file) const;
+
   unsigned threads() const { return threads_; }
 
  private:

@@ -18,7 +18,7 @@ Examples:
   dlvr verify frame.png --synth nova --shape 8192 --block 256 --pixels 1000)";
 
 struct VerifyOptions {
-  std::filesystem::path frame;
+  std::filesystem::path frame, colour_volume;
   AccessOptions access;
   TruthOptions truth;
   size_t pixels = SIZE_MAX;
@@ -64,7 +64,17 @@ void verify(const VerifyOptions& options, bool has_cluster) {
   const size_t pixels = spots.size();
   const double rays = pixels + std::min(manifest.rays().area(), (manifest.fewer_rays ? 16.0 : 1.0) * pixels);
   const std::unique_ptr<VoxelSource> voxels = options.truth.open(access, dataset, request.timestep, rays);
-  const PictureCheck picture(*voxels, request.view, std::move(spots), options.truth.threads());
+  std::unique_ptr<VoxelSource> colours;
+  if (const auto& colour_by = request.view.colour_by) {
+    const bool has_file = !options.colour_volume.empty();
+    if (!access && !has_file)
+      throw Fault(FaultKind::bad_input, "no_voxels", "the frame is coloured by a second field: give --colour-volume");
+    if (access && !has_file) dataset = describe_dataset(*access, colour_by->dataset).description;
+    colours = options.truth.of_second_field(options.colour_volume).open(access, dataset, request.timestep, rays);
+    if (colours->geometry() != voxels->geometry())
+      throw Fault(FaultKind::bad_input, "no_voxels", "the frame's two fields no longer have the same grid");
+  }
+  const PictureCheck picture(*voxels, request.view, std::move(spots), options.truth.threads(), colours.get());
   Violations found;
   const std::optional<CheckedFrame> frame = check_frame(png, context, picture, found);
   if (!frame) return give_verdict(Json::object(), "", found, options.json);
@@ -92,6 +102,7 @@ const Command kVerify(Topic::checking, [](CLI::App& program) {
   command.add_option("--seed", options->seed, "Chooses those pixels")->capture_default_str();
   command.add_flag("--json", options->json, "Print the result as JSON");
   options->truth.add_to(command);
+  command.add_option("--colour-volume", options->colour_volume, "The file of the field that colours the frame");
   auto& offline = *command.add_option_group("Without a cluster", "The dataset as it was ingested");
   offline.add_option("--block", options->block, "A block's edge in voxels");
   offline.add_option("--shape", options->shape, "For --synth")->delimiter(',')->expected(1, 3)->type_name("N|X,Y,Z");

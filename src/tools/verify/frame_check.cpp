@@ -18,6 +18,8 @@ std::optional<CheckedFrame> check_frame(std::string_view png, const FrameContext
   if (frame.image.size() != context.request.view.pixels() && !is_rightly_smaller) {
     found.push_back({"picture.size", "the picture does not have a size that was asked for"});
   }
+  if (frame.image.alpha.empty() == context.request.view.transparent)
+    found.push_back({"picture.alpha", "the picture must have alpha just if it was asked to be transparent"});
   check_echo(frame.manifest, context.request, found);
   check_listing(frame.manifest, context.block_count, found);
   if (found.size() > found_before) return std::nullopt;

@@ -43,6 +43,13 @@ bool within_one(const Pixel& a, const Pixel& b) {
   return std::ranges::equal(a, b, [](int one, int other) { return std::abs(one - other) <= 1; });
 }
 
+// Enlarging can overshoot to more light than a pixel's alpha can carry.
+bool is_right(const Image& image, Spot spot, Rgb wanted) {
+  const double alpha = image.alpha.empty() ? 255 : image.alpha[spot.y * image.width + spot.x][0];
+  for (double& channel : wanted) channel = std::min(channel, alpha);
+  return within_one(image.at(spot.x, spot.y), rounded(wanted));
+}
+
 template <class Colour>
 double squared_distance(const Colour& a, const Colour& b) {
   double sum = 0;
@@ -90,8 +97,9 @@ std::vector<Spot> choose_spots(const View& view, size_t count, uint64_t seed) {
   return spots;
 }
 
-PictureCheck::PictureCheck(const VoxelSource& source, const View& view, std::vector<Spot> spots, unsigned threads)
-    : reference_(source, view),
+PictureCheck::PictureCheck(const VoxelSource& source, const View& view, std::vector<Spot> spots, unsigned threads,
+                           const VoxelSource* colours)
+    : reference_(source, view, colours),
       spots_(std::move(spots)),
       threads_(threads),
       finest_(spots_.size()),
@@ -115,6 +123,11 @@ PictureCheck::PictureCheck(const VoxelSource& source, const View& view, std::vec
 void PictureCheck::check(const Image& image, const Manifest& manifest, size_t count, Violations& found) const {
   count = std::min(count, spots_.size());
   check_pixels(image, manifest, count, found);
+  if (!image.alpha.empty()) {
+    PictureCheck of_alpha = *this;
+    of_alpha.reference_.show_alpha();
+    of_alpha.check_pixels({image.width, image.height, image.alpha}, manifest, count, found);
+  }
   check_unlisted(manifest, found);
   if (has_holes(manifest)) check_holes(manifest, count, found);
 }
@@ -176,7 +189,7 @@ std::vector<Rgb> PictureCheck::colours_around(Spot ray, Size rays, std::span<con
 // Each of a pixel's rays may be on either side of a jump, so a pixel of several may lie anywhere between the extremes.
 bool PictureCheck::is_near_a_jump(const Image& image, Spot spot, Size rays, std::span<const Level> levels) const {
   const Pixel& pixel = image.at(spot.x, spot.y);
-  const auto matches = [&](const Rgb& colour) { return within_one(pixel, rounded(colour)); };
+  const auto matches = [&](const Rgb& colour) { return is_right(image, spot, colour); };
   const std::vector<WeightedRay> parts = rays_of_pixel(spot, image.size(), rays);
   if (parts.size() == 1) return std::ranges::any_of(colours_around(parts.front().ray, rays, levels), matches);
   Rgb least{}, most{}, nearest{};
@@ -203,7 +216,7 @@ void PictureCheck::check_pixels(const Image& image, const Manifest& manifest, si
   const std::vector<Rgb> wanted = draw_pixels(spots, image.size(), manifest.rays(), levels);
   std::vector<size_t> off;
   for (size_t n = 0; n < spots.size(); ++n) {
-    if (!within_one(image.at(spots[n].x, spots[n].y), rounded(wanted[n]))) off.push_back(n);
+    if (!is_right(image, spots[n], wanted[n])) off.push_back(n);
   }
   for (const size_t n : off) {
     const auto [x, y] = spots[n];

@@ -20,8 +20,9 @@ std::vector<Spot> choose_spots(const View& view, size_t count, uint64_t seed);
 // check_listing(), and their images have the view's size or a pixel for each ray.
 class PictureCheck {
  public:
-  // Draws the spots at level 0. `source` must outlive the check.
-  PictureCheck(const VoxelSource& source, const View& view, std::vector<Spot> spots, unsigned threads);
+  // Draws the spots at level 0. The sources must outlive the check. `colours` is as for a Reference.
+  PictureCheck(const VoxelSource& source, const View& view, std::vector<Spot> spots, unsigned threads,
+               const VoxelSource* colours = nullptr);
 
   // The first `count` spots equal the reference for the manifest's blocks, levels and rays, no unlisted block adds to
   // any spot, and blocks that are missing with no event are hidden. In a smaller image, a spot is its nearest ray.

@@ -31,7 +31,9 @@ Rgb Light::over(const Rgb& background) const {
   return pixel;
 }
 
-Reference::Reference(const VoxelSource& source, const View& view) : source_(source), view_(view) {
+Reference::Reference(const VoxelSource& source, const View& view, const VoxelSource* colours)
+    : source_(source), colours_(colours), view_(view) {
+  DLVR_CHECK(colours || !view.colour_by);
   for (int axis = 0; axis < 3; ++axis) {
     drawn_.min[axis] = geometry().origin[axis];
     drawn_.max[axis] = geometry().origin[axis] + geometry().shape[axis] * geometry().spacing[axis];
@@ -62,7 +64,9 @@ Light Reference::trace(const Crossing& crossing, Level level, double x, double y
 }
 
 Rgb Reference::pixel(std::span<const Level> levels, double x, double y) const {
-  return trace(levels, x, y).over(view_.background);
+  const Light light = trace(levels, x, y);
+  const double alpha = 255 * (1 - light.transmittance);
+  return shows_alpha_ ? Rgb{alpha, alpha, alpha} : light.over(view_.background);
 }
 
 Reference::Ray Reference::ray_through(double x, double y) const {
@@ -108,28 +112,51 @@ std::vector<Crossing> Reference::crossings(double x, double y) const {
     found.push_back({geometry().block_id(block), first, cut});
     first = cut;
   }
-  return found;
+  return found.empty() || (view_.cut.empty() && !view_.surfaces) ? found : after_cut({start, direction}, found);
 }
 
 // Not finite if one of the eight voxels is not, even where its weight is zero.
 double Reference::sample(const Ray& ray, double t, Level level) const {
   const Vec3 point = ray.start + t * ray.direction - geometry().origin;
-  std::array<std::array<int32_t, 2>, 3> indices{};
-  Vec3 weights{};
+  Vec3 places{}, cells{};
   for (int axis = 0; axis < 3; ++axis) {
     const double edge = geometry().spacing[axis] * (1 << level);
     // A sample that only rounding keeps from a plane of centres lies on it. It uses the cell above, unless that is past
     // a face of the volume or the clip box.
     const double doubt = kRounding * (std::abs(ray.start[axis]) + t + std::abs(geometry().origin[axis]));
     double place = point[axis] / edge - 0.5, below = std::floor(place);
-    if (std::abs(place - std::round(place)) <= std::min(doubt / edge, kOnPlane)) {
+    if (std::abs(place - std::round(place)) <= (view_.cut.empty() ? std::min(doubt / edge, kOnPlane) : kOnPlane)) {
       place = std::round(place);
       below = drawn_.max[axis] - geometry().origin[axis] - point[axis] <= doubt ? place - 1 : place;
     }
-    const double last = level_shapes_[level][axis] - 1;
+    places[axis] = place, cells[axis] = below;
+  }
+  return interpolate(source_, level, places, cells);
+}
+
+double Reference::sample_at(const VoxelSource& source, const Vec3& point, Level level) const {
+  Vec3 places{}, cells{};
+  for (int axis = 0; axis < 3; ++axis) {
+    const double place = (point[axis] - geometry().origin[axis]) / (geometry().spacing[axis] * (1 << level)) - 0.5;
+    places[axis] = std::abs(place - std::round(place)) <= kOnPlane ? std::round(place) : place;
+    cells[axis] = std::floor(places[axis]);
+  }
+  return interpolate(source, level, places, cells);
+}
+
+Rgb Reference::colour_at(const Vec3& point, Level level, const Rgb& own) const {
+  if (!view_.colour_by) return own;
+  const double value = sample_at(*colours_, point, level);
+  return std::isfinite(value) ? colour_of(view_.colour_by->colours, value) : Rgb{0.5, 0.5, 0.5};
+}
+
+double Reference::interpolate(const VoxelSource& source, Level level, const Vec3& places, const Vec3& cells) const {
+  std::array<std::array<int32_t, 2>, 3> indices{};
+  const Vec3 weights = places - cells;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double below = cells[axis], last = level_shapes_[level][axis] - 1;
     indices[axis] = {static_cast<int32_t>(std::clamp(below, 0.0, last)),
                      static_cast<int32_t>(std::clamp(below + 1, 0.0, last))};
-    weights[axis] = place - below;
   }
   // Mixing axis by axis keeps a constant field exactly constant, which matters at a transfer function's edge. It also
   // keeps a small voxel's digits beside a huge one that has almost no weight.
@@ -138,7 +165,7 @@ double Reference::sample(const Ray& ray, double t, Level level) const {
     return weight < 0.5 ? low + weight * (high - low) : high + (1 - weight) * (low - high);
   };
   return mix(2, [&](int32_t z) {
-    return mix(1, [&](int32_t y) { return mix(0, [&](int32_t x) { return source_.voxel(level, {x, y, z}); }); });
+    return mix(1, [&](int32_t y) { return mix(0, [&](int32_t x) { return source.voxel(level, {x, y, z}); }); });
   });
 }
 
@@ -146,14 +173,19 @@ void Reference::march(const Ray& ray, const Crossing& crossing, Level level, Lig
   if (light.transmittance < kNegligibleTransmittance) return;
   const double step = (1 << level) * std::ranges::min(geometry().spacing);
   double t = crossing.enter, front = sample(ray, t, level);
+  if (view_.surfaces && crossing.face) meet_face(ray, {t, front}, *crossing.face, level, light);
   for (auto multiple = static_cast<int64_t>(t / step) + 1; t < crossing.leave; ++multiple) {
     const double end = std::min(static_cast<double>(multiple) * step, crossing.leave);
     if (end <= t) continue;
     const double back = sample(ray, end, level);
-    if (std::isfinite(front) && std::isfinite(back)) {
+    const bool has_data = std::isfinite(front) && std::isfinite(back);
+    if (has_data && view_.surfaces) {
+      meet_surfaces(ray, {t, front}, {end, back}, level, light);
+    } else if (has_data) {
       const StepOptics optics = step_optics(view_.transfer, front, back);
       const double alpha = -std::expm1(-optics.opacity * ((end - t) / view_.transfer.unit_length));
-      light.add_behind({{alpha * optics.colour[0], alpha * optics.colour[1], alpha * optics.colour[2]}, 1 - alpha});
+      const Rgb colour = colour_at(ray.start + (t + end) / 2 * ray.direction, level, optics.colour);
+      light.add_behind({{alpha * colour[0], alpha * colour[1], alpha * colour[2]}, 1 - alpha});
     }
     t = end;
     front = back;

@@ -21,24 +21,29 @@ struct Light {
   Rgb over(const Rgb& background) const;
 };
 
-// The part of a ray that lies in one block, the volume and the clip box, as distances from the ray's start.
+// The part of a ray that lies in one block, the volume and the clip box, and is not cut away, as distances from the
+// ray's start.
 struct Crossing {
   BlockId block = 0;
   double enter = 0, leave = 0;
+  std::optional<Vec3> face;  // The normal of the face of the volume, clip box or cut that the ray comes in by here.
 };
 
 // Draws single pixels, on any number of threads. Pixel coordinates may have fractions: (0, 0) is the centre of the top
 // left pixel. `levels` holds a level or kMissing for every block id.
 class Reference {
  public:
-  // `source` must outlive the reference.
-  Reference(const VoxelSource& source, const View& view);
+  // The sources must outlive the reference. `colours` is the field of the view's `colour_by`.
+  Reference(const VoxelSource& source, const View& view, const VoxelSource* colours = nullptr);
 
   // The light before the background.
   Light trace(std::span<const Level> levels, double x, double y) const;
 
   // The pixel over its background, in 0..255 and not rounded.
   Rgb pixel(std::span<const Level> levels, double x, double y) const;
+
+  // From now on, a pixel is its alpha, in grey.
+  void show_alpha() { shows_alpha_ = true; }
 
   // The blocks on a pixel's ray, front to back.
   std::vector<Crossing> crossings(double x, double y) const;
@@ -56,10 +61,26 @@ class Reference {
 
   Ray ray_through(double x, double y) const;
   double sample(const Ray& ray, double t, Level level) const;
+  double sample_at(const VoxelSource& source, const Vec3& point, Level level) const;
+  // `places` count voxels from the first one's centre, and `cells` are the whole numbers that they follow.
+  double interpolate(const VoxelSource& source, Level level, const Vec3& places, const Vec3& cells) const;
+  // `own`, unless colours come from a second field.
+  Rgb colour_at(const Vec3& point, Level level, const Rgb& own) const;
   void march(const Ray& ray, const Crossing& crossing, Level level, Light& light) const;
 
+  // Defined in reference_figures.cpp.
+  struct End {
+    double t, value;
+  };
+  std::vector<Crossing> after_cut(const Ray& ray, const std::vector<Crossing>& whole) const;
+  void meet_face(const Ray& ray, const End& entry, const Vec3& normal, Level level, Light& light) const;
+  void meet_surfaces(const Ray& ray, const End& front, const End& back, Level level, Light& light) const;
+  Light lit(const Ray& ray, const Vec3& normal, const Rgb& colour, double opacity) const;
+
   const VoxelSource& source_;
+  const VoxelSource* colours_;
   View view_;
+  bool shows_alpha_ = false;
   Box drawn_;  // The volume inside the clip box.
   std::array<Index3, kLevels> level_shapes_{};
 };

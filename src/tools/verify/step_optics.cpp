@@ -26,6 +26,14 @@ class OpticsSum {
     for (int c = 0; c < 3; ++c) sum_.colour[c] += opacity * std::lerp(low.colour[c], high.colour[c], along);
   }
 
+  Rgb colour_of(double value) const {
+    const TransferPoint &low = lower_point(segment_of(value)), &high = upper_point(segment_of(value));
+    const double along = &low == &high ? 0 : fraction(low.value, high.value, value);
+    Rgb colour{};
+    for (int c = 0; c < 3; ++c) colour[c] = std::lerp(low.colour[c], high.colour[c], along);
+    return colour;
+  }
+
   // Adds the integral over values that lie in one segment, divided by `span`.
   void add_range(size_t segment, double from, double to, double span) {
     const TransferPoint &low = lower_point(segment), &high = upper_point(segment);
@@ -85,5 +93,7 @@ StepOptics step_optics(const Transfer& transfer, double front_value, double back
   }
   return sum.mean();
 }
+
+Rgb colour_of(const Transfer& transfer, double value) { return OpticsSum(transfer).colour_of(value); }
 
 }  // namespace dlvr

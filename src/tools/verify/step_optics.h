@@ -12,4 +12,7 @@ struct StepOptics {
 // The pre-integrated optics of a step whose value runs evenly from one finite end to the other.
 StepOptics step_optics(const Transfer& transfer, double front_value, double back_value);
 
+// At one value, whatever its opacity.
+Rgb colour_of(const Transfer& transfer, double value);
+
 }  // namespace dlvr

@@ -1,0 +1,26 @@
+#include "common/volume/picture_kind.h"
+
+namespace dlvr {
+
+Box drawn_box(const Geometry& geometry, const View& view) {
+  const Box volume = geometry.bounds_of(geometry.grid());
+  return overlap(volume, view.clip.value_or(volume));
+}
+
+Cut outline_of(const Geometry& geometry, const View& view) {
+  Cut outline = view.cut;
+  std::ranges::copy(faces_of(drawn_box(geometry, view)), std::back_inserter(outline.planes));
+  return outline;
+}
+
+PictureKind::PictureKind(const Geometry& geometry, const View& view)
+    : drawn_(drawn_box(geometry, view)),
+      cut_(view.cut),
+      outline_(view.surfaces ? outline_of(geometry, view) : Cut()),
+      surfaces_(view.surfaces) {}
+
+bool PictureKind::figure_shows(const Box& inside, double low, double high) const {
+  return !cut_.removes(inside) && (!surfaces_ || surfaces_->cross(low, high) || outline_.touches(inside));
+}
+
+}  // namespace dlvr
