@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace dlvr {
 namespace {
@@ -35,7 +36,17 @@ BrickCache::Record& BrickCache::record_of(const BrickKey& key) {
   return records_.try_emplace(key, Record{half_lives_ - kUnusedHalfLives}).first->second;
 }
 
-void BrickCache::link(const BrickKey& key, const Record& record) {
+void BrickCache::update_ranks() {
+  for (const BrickKey& key : std::exchange(used_since_ranked_, {})) {
+    const auto found = records_.find(key);
+    if (found == records_.end()) continue;
+    unlink(key, found->second);
+    link(key, found->second);
+  }
+}
+
+void BrickCache::link(const BrickKey& key, Record& record) {
+  record.ranked_uses = record.uses;
   for (const int form : {kCoded, kDecoded}) {
     const std::optional<Loaded>& kept = record.kept[form];
     if (!kept) continue;
@@ -49,13 +60,14 @@ void BrickCache::unlink(const BrickKey& key, const Record& record) {
   for (const int form : {kCoded, kDecoded}) {
     const std::optional<Loaded>& kept = record.kept[form];
     if (!kept) continue;
-    rows_[form].ranks.erase({worth(key, record.uses, form, kept->bytes), key});
+    rows_[form].ranks.erase({worth(key, record.ranked_uses, form, kept->bytes), key});
     rows_[form].bytes -= kept->bytes;
-    if (kept->is_large) large_.erase({record.uses, tag_of(key)});
+    if (kept->is_large) large_.erase({record.ranked_uses, tag_of(key)});
   }
 }
 
 void BrickCache::put(const BrickKey& key, BrickForm form, std::optional<Loaded> loaded) {
+  if (used_since_ranked_.size() > records_.size()) update_ranks();
   Record& record = record_of(key);
   unlink(key, record);
   record.kept[static_cast<int>(form)] = std::move(loaded);
@@ -66,9 +78,15 @@ void BrickCache::note_use(const BrickKey& key) {
   const std::scoped_lock lock(mutex_);
   half_lives_ += 1 / std::max(kHalfLifeUsesPerBrick * rows_[kCoded].ranks.size(), kLeastHalfLifeUses);
   Record& record = record_of(key);
-  unlink(key, record);
+  const bool was_ranked = record.uses == record.ranked_uses;
   record.uses = half_lives_ + std::log2(1 + std::exp2(record.uses - half_lives_));
-  link(key, record);
+  const std::optional<Loaded>& kept = record.kept[record.kept[kCoded] ? kCoded : kDecoded];
+  if (kept && kept->is_large) {
+    unlink(key, record);
+    link(key, record);
+  } else if (kept && was_ranked) {
+    used_since_ranked_.push_back(key);
+  }
 }
 
 void BrickCache::set_decoding_cost(double ratio) {
@@ -82,7 +100,7 @@ std::optional<Loaded> BrickCache::find(const BrickKey& key, BrickForm form) cons
   return found == records_.end() ? std::nullopt : found->second.kept[static_cast<int>(form)];
 }
 
-bool BrickCache::wants_decoded(const BrickKey& key, size_t bytes) const {
+bool BrickCache::wants_decoded(const BrickKey& key, size_t bytes) {
   const std::scoped_lock lock(mutex_);
   const auto found = records_.find(key);
   if (found == records_.end()) return false;
@@ -91,6 +109,8 @@ bool BrickCache::wants_decoded(const BrickKey& key, size_t bytes) const {
       std::exp2(uses - half_lives_) < (bytes < kLargeBrickBytes ? kUsesToKeepSmall : kUsesToKeepLarge))
     return false;
   int64_t lacking = rows_[kCoded].bytes + rows_[kDecoded].bytes + reserved_bytes_ + bytes - limit_bytes_;
+  if (lacking <= 0) return true;
+  update_ranks();
   for (const int form : {kDecoded, kCoded}) {
     const double own_worth = uses + (form == kCoded ? decoding_cost_ : 0);
     for (const auto& [other_worth, other] : rows_[form].ranks) {
@@ -106,6 +126,7 @@ void BrickCache::offer(const BrickKey& key, BrickForm form, Loaded loaded) {
   if (loaded.bytes > limit_bytes_) return;
   put(key, form, std::move(loaded));
   while (rows_[kCoded].bytes + rows_[kDecoded].bytes > limit_bytes_ - reserved_bytes_) {
+    update_ranks();
     const auto &coded = rows_[kCoded].ranks, &decoded = rows_[kDecoded].ranks;
     const bool takes_decoded =
         coded.empty() || (!decoded.empty() && decoded.begin()->first + decoding_cost_ < coded.begin()->first);

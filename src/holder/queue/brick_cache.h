@@ -1,11 +1,11 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "common/protocol/brick_key.h"
@@ -40,7 +40,7 @@ class BrickCache {
 
   std::optional<Loaded> find(const BrickKey& key, BrickForm form) const;
   // Whether a decoded brick of this size is used often enough to be kept.
-  bool wants_decoded(const BrickKey& key, size_t bytes) const;
+  bool wants_decoded(const BrickKey& key, size_t bytes);
   // It replaces what was there, and stays unless everything else is worth more.
   void offer(const BrickKey& key, BrickForm form, Loaded loaded);
   // Every level of this block or region.
@@ -57,7 +57,7 @@ class BrickCache {
  private:
   // Worths and uses are logarithms to base 2. In place of older uses fading, newer ones count more.
   struct Record {
-    double uses = 0;
+    double uses = 0, ranked_uses = uses;  // The second is what its ranks were made from.
     std::array<std::optional<Loaded>, 2> kept;
   };
   using Rank = std::pair<double, BrickKey>;
@@ -66,15 +66,22 @@ class BrickCache {
     size_t bytes = 0;
   };
 
+  struct Hash {
+    size_t operator()(const BrickKey& key) const { return tag_of(key); }
+  };
+
   Record& record_of(const BrickKey& key);
-  void link(const BrickKey& key, const Record& record);
+  void update_ranks();
+  void link(const BrickKey& key, Record& record);
   void unlink(const BrickKey& key, const Record& record);
   void put(const BrickKey& key, BrickForm form, std::optional<Loaded> loaded);
 
   const size_t limit_bytes_;
   std::atomic<size_t> reserved_bytes_ = 0;
   mutable std::mutex mutex_;
-  std::map<BrickKey, Record> records_;  // Also of bricks that are not kept.
+  std::unordered_map<BrickKey, Record, Hash> records_;  // Also of bricks that are not kept.
+  std::vector<BrickKey>
+      used_since_ranked_;  // Small bricks are many, and their order matters only once the cache is full.
   std::array<Row, 2> rows_;
   std::set<std::pair<double, BrickTag>> large_;
   double half_lives_ = 0, decoding_cost_ = -3;

@@ -25,6 +25,15 @@ TEST(BrickCache, EvictsTheLeastUsedAndOfThoseTheOldest) {
   EXPECT_THAT(cache.large_bricks(2), ElementsAre(tag_of(key(1)), tag_of(key(4))));
 }
 
+TEST(BrickCache, CountsTheUsesOfSmallBricksOnceItIsFull) {
+  BrickCache cache(3000);
+  for (const BlockId block : {1, 2, 3, 1, 4}) {
+    cache.note_use(key(block));
+    if (!has(cache, key(block))) cache.offer(key(block), BrickForm::coded, {nullptr, 1000});
+  }
+  for (const BlockId block : {1, 2, 3, 4}) EXPECT_EQ(has(cache, key(block)), block != 2) << block;
+}
+
 TEST(BrickCache, AScanLeavesWhatIsHotUntilThatHasLongBeenUnused) {
   BrickCache cache(3 * kLarge);
   for (int n = 0; n < 4; ++n) use(cache, 0);
