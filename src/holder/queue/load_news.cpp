@@ -9,6 +9,8 @@ constexpr double kNotableUrgentSeconds = 0.03, kNotableNormalSeconds = 0.09;
 
 // This bounds the messages that a holder sends, however many gateways there are.
 constexpr double kQuietSecondsPerGateway = 0.005;
+// On a slow holder a message takes as long as a small task, so news gets only this share of its processor.
+constexpr double kEffortPerMessage = 20'000, kShareOfProcessor = 0.02;
 
 }  // namespace
 
@@ -18,7 +20,8 @@ bool LoadNews::is_news(const HolderLoad& load, size_t gateways, Time now) {
   const auto growth_s = [&](int n) { return to_seconds(free_at[n] - std::max(told_free_at_[n], now)); };
   if (now < quiet_until_ || (growth_s(0) < kNotableUrgentSeconds && growth_s(1) < kNotableNormalSeconds)) return false;
   told_free_at_ = free_at;
-  quiet_until_ = now + from_seconds(kQuietSecondsPerGateway * gateways);
+  const double message_s = load.speed > 0 ? kEffortPerMessage / load.speed : 0;
+  quiet_until_ = now + from_seconds(std::max(kQuietSecondsPerGateway, message_s / kShareOfProcessor) * gateways);
   return true;
 }
 

@@ -36,5 +36,16 @@ TEST(LoadNews, MoreGatewaysDoNotMakeMoreMessages) {
   }
 }
 
+TEST(LoadNews, ASlowHolderTellsItSeldom) {
+  const auto is_told_twice = [](double speed) {
+    LoadNews news;
+    HolderLoad load = urgent_for(1);
+    load.speed = speed;
+    return news.is_news(load, 6, kStart) && news.is_news(load, 6, kStart + 100ms);
+  };
+  EXPECT_TRUE(is_told_twice(3e8));
+  EXPECT_FALSE(is_told_twice(1e7));
+}
+
 }  // namespace
 }  // namespace dlvr
