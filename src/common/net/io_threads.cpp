@@ -12,38 +12,24 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSpacing = 2ms, kSignOfLife = 50ms;
+constexpr Duration kNap = 2ms, kSignOfLife = 50ms;
 
 // Each carries about 3 Gbit/s of results. The other cores are left for ranking and composing.
 constexpr unsigned kMostThreads = 4;
 
 }  // namespace
 
-void Mailbox::post(Step step, bool urgent) {
+void Mailbox::post(Step step) {
   steps_.push_back(std::move(step));
-  if (flush_posted_ || (timer_set_ && !urgent)) return;
-  if (urgent || Clock::now() >= flushed_ + spacing_) {
-    flush_posted_ = true;
-    return asio::post(timer_.get_executor(), [this] {
-      flush_posted_ = false;
-      flush();
-    });
-  }
-  timer_set_ = true;
-  timer_.expires_at(flushed_ + spacing_);
-  timer_.async_wait([this](boost::system::error_code /*never*/) {
-    timer_set_ = false;
-    flush();
-  });
+  if (steps_.size() == 1) asio::post(from_, [this] { flush(); });
 }
 
 void Mailbox::flush() {
-  if (steps_.empty()) return;
-  flushed_ = Clock::now();
   asio::post(to_, [this, steps = std::exchange(steps_, {})]() mutable {
     std::ranges::move(steps, std::back_inserter(arrived_));
     run_arrived();
   });
+  if (sent_) sent_();
 }
 
 void Mailbox::run_arrived() {
@@ -53,9 +39,24 @@ void Mailbox::run_arrived() {
   }
 }
 
-IoThread::IoThread(asio::io_context& home) : inbox(home, loop_, {}), outbox(loop_, home, kSpacing) {
+IoThread::IoThread(asio::io_context& home) : inbox(home, loop_, [this] { rouse(); }), outbox(loop_, home, {}) {
   spawn(loop_, show_life());
-  thread_ = std::jthread([this] { loop_.run(); });
+  thread_ = std::jthread([this] { run(); });
+}
+
+void IoThread::run() {
+  for (; loop_.run_one() > 0; has_had_message_ = has_had_full_record_ = false) {
+    loop_.poll();
+    std::unique_lock lock(mutex_);
+    if (has_had_message_ && !has_had_full_record_) roused_.wait_for(lock, kNap, [this] { return is_roused_; });
+    is_roused_ = false;
+  }
+}
+
+void IoThread::rouse() {
+  const std::scoped_lock lock(mutex_);
+  is_roused_ = true;
+  roused_.notify_one();
 }
 
 Async<> IoThread::show_life() {

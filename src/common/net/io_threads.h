@@ -3,10 +3,11 @@
 #pragma once
 
 #include <boost/asio/any_completion_handler.hpp>
-#include <boost/asio/steady_timer.hpp>
 
 #include <atomic>
+#include <condition_variable>
 #include <deque>
+#include <functional>
 #include <thread>
 #include <vector>
 
@@ -19,11 +20,12 @@ class Mailbox {
  public:
   using Step = asio::any_completion_handler<void()>;
 
-  // Batches are at least `spacing` apart, unless a step is urgent.
-  Mailbox(asio::io_context& from, asio::io_context& to, Duration spacing) : to_(to), spacing_(spacing), timer_(from) {}
+  // `sent` is called on `from` after each batch.
+  Mailbox(asio::io_context& from, asio::io_context& to, std::function<void()> sent)
+      : from_(from), to_(to), sent_(std::move(sent)) {}
 
   // Call it on `from`.
-  void post(Step step, bool urgent = false);
+  void post(Step step);
   void clear() {
     steps_.clear();
     arrived_.clear();
@@ -33,13 +35,10 @@ class Mailbox {
   void flush();
   void run_arrived();
 
-  asio::io_context& to_;
-  const Duration spacing_;
-  asio::steady_timer timer_;
+  asio::io_context &from_, &to_;
+  const std::function<void()> sent_;
   std::vector<Step> steps_;
   std::deque<Step> arrived_;  // Used only on `to`.
-  Time flushed_;
-  bool timer_set_ = false, flush_posted_ = false;
 };
 
 class IoThread {
@@ -54,13 +53,23 @@ class IoThread {
   asio::io_context& loop() { return loop_; }
   // When it last got round to its sockets. Safe on any thread.
   Time last_ran() const { return last_ran_; }
+  // Waking for each short message costs both ends more than the message, so after one it naps while others gather. It
+  // does not while a long one is on its way.
+  void note_message() { has_had_message_ = true; }
+  void note_full_record() { has_had_full_record_ = true; }
 
   Mailbox inbox, outbox;  // From the home loop, and to it.
 
  private:
   friend class IoThreads;
+  void run();
+  void rouse();
   Async<> show_life();
 
+  bool has_had_message_ = false, has_had_full_record_ = false;  // In this round.
+  std::mutex mutex_;
+  std::condition_variable roused_;
+  bool is_roused_ = false;
   std::atomic<Time> last_ran_ = Clock::now();
   std::jthread thread_;
 };

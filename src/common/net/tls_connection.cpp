@@ -99,9 +99,9 @@ void TlsConnection::on_io_thread(Step step) {
 }
 
 template <class Step>
-void TlsConnection::on_loop(Step step, bool urgent) {
+void TlsConnection::on_loop(Step step) {
   if (!io_thread_) return step();
-  io_thread_->outbox.post([self = shared_from_this(), step = std::move(step)]() mutable { step(); }, urgent);
+  io_thread_->outbox.post([self = shared_from_this(), step = std::move(step)]() mutable { step(); });
 }
 
 template <class Step>
@@ -232,7 +232,8 @@ void TlsConnection::write(std::vector<std::byte> bytes) {
       records_per_write_ = may_grow ? std::min(2 * records_per_write_, kMostRecordsPerWrite) : 1;
       write_next();
     };
-    on_loop(go_on, size >= kRecordBytes);
+    if (io_thread_ && size >= kRecordBytes) io_thread_->note_full_record();
+    on_loop(go_on);
   };
   asio::async_write(*stream_, buffer, [written, bytes = std::move(bytes)](error_code error, size_t size) {
     if (!error) written(size);
@@ -273,7 +274,7 @@ void TlsConnection::read_with(Reader reader) {
 void TlsConnection::read_next() {
   stream_->async_read_some(asio::buffer(read_buffer_),
                            [this, self = shared_from_this()](error_code error, size_t bytes) {
-                             if (error) return on_loop([this] { after_link([this] { close(); }); }, true);
+                             if (error) return on_loop([this] { after_link([this] { close(); }); });
                              last_heard_ = Clock::now();
                              try {
                                const uint64_t bulk_bytes = bulk_bytes_fed(deframer_);
@@ -282,15 +283,16 @@ void TlsConnection::read_next() {
                                shared_.frame_bytes_heard += frame_bytes_fed(deframer_) - frame_bytes;
                                if (bulk_bytes_fed(deframer_) > bulk_bytes) note_bulk();
                              } catch (const Fault& fault) {
-                               return on_loop([this, fault] { abandon(fault); }, true);
+                               return on_loop([this, fault] { abandon(fault); });
                              }
                              bytes_ahead_ += bytes;
+                             if (io_thread_ && bytes >= kRecordBytes) io_thread_->note_full_record();
                              if (io_thread_ && bytes_ahead_ < kMostBytesAhead) return read_next();
                              bytes_ahead_ = 0;
                              const auto go_on = [this] {
                                if (open_) reserved_.when_granted([this] { start_reading(); });
                              };
-                             on_loop(go_on, true);
+                             on_loop(go_on);
                            });
 }
 
@@ -309,11 +311,12 @@ void TlsConnection::take_packet(Lane lane, Packet packet) {
   std::shared_ptr<Protobuf> message;
   try {
     if (is_one_way) {
+      if (io_thread_) io_thread_->note_message();
       route = &shared_.router.find(packet.header.type, peer_.role);
       message = parse_for(*route, route->notify != nullptr, packet);
       packet.body = {};
       if (auto step = reader_ ? reader_(*message) : std::nullopt) {
-        if (*step) on_loop([this, step = std::move(*step)]() mutable { after_link(std::move(step)); }, false);
+        if (*step) on_loop([this, step = std::move(*step)]() mutable { after_link(std::move(step)); });
         return;
       }
     }
@@ -330,7 +333,7 @@ void TlsConnection::take_packet(Lane lane, Packet packet) {
       log_dropped(error);
     }
   };
-  on_loop([this, arrive = std::move(arrive)]() mutable { after_link(std::move(arrive)); }, !is_one_way);
+  on_loop([this, arrive = std::move(arrive)]() mutable { after_link(std::move(arrive)); });
 }
 
 void TlsConnection::log_dropped(const std::exception& error) const {

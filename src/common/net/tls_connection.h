@@ -72,7 +72,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   template <class Step>
   void on_io_thread(Step step);
   template <class Step>
-  void on_loop(Step step, bool urgent);
+  void on_loop(Step step);
 
   // On the socket's thread.
   void read_next();
