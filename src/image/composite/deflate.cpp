@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "image/composite/bit_stream.h"
+#include "image/composite/clones.h"
 #include "image/composite/huffman.h"
 
 namespace dlvr {
@@ -92,9 +93,7 @@ void write_header(Codes codes, BitWriter& out) {
 }
 
 // Returns the end of what it wrote. Variable shifts are much quicker with BMI2.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)  // A clone is chosen before ThreadSanitizer has started.
-[[gnu::target_clones("bmi2", "default")]]
-#endif
+DLVR_ALSO_FOR("bmi2")
 char* write_sequences(std::span<const Sequence> sequences, Codes codes, BitWriter out) {
   for (auto [literals, match] : sequences) {
     for (; literals.size() >= 4; literals = literals.subspan(4)) {

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <cstring>
 
+#include "image/composite/clones.h"
+
 namespace dlvr {
 namespace {
 
@@ -16,13 +18,27 @@ constexpr float kStepsPerLevel = 256;
 constexpr float kRoundingHalf = 0.501F;
 
 // Rows are filtered in runs of this many channels, which the compiler turns into vectors.
-constexpr size_t kRun = 16;
+constexpr size_t kRun = 32;
 
 // Written so that a damaged stripe's NaN becomes 0.
 template <class T>
 T clamped_level(T level) {
   const T positive = level > 0 ? level : T{};
   return positive < 255 ? positive : T{} + 255;
+}
+
+DLVR_ALSO_FOR("avx2")
+void mix_rows(std::array<const float*, 4> rows, std::array<float, 4> weight, std::span<uint8_t> out) {
+  const auto [a, b, c, d] = rows;
+  for (size_t start = 0; start < out.size(); start += kRun) {
+    std::array<uint8_t, kRun> run;
+    for (size_t n = 0, from = start; n < kRun; ++n, ++from) {
+      const float level = weight[0] * a[from] + weight[1] * b[from] + weight[2] * c[from] + weight[3] * d[from];
+      run[n] = std::clamp(static_cast<int>(level + kRoundingHalf), 0, 255);
+    }
+    if (start + kRun > out.size()) return void(std::memcpy(&out[start], run.data(), out.size() - start));
+    std::memcpy(&out[start], run.data(), kRun);
+  }
 }
 
 }  // namespace
@@ -107,16 +123,8 @@ void RayImage::enlarge(int first_row, std::span<uint8_t> rgb) const {
   for (int y = first_row; !rgb.empty(); ++y, rgb = rgb.subspan(row_bytes)) {
     const auto [at, weight] = Taps(y, pixels_.height, rays_.height);
     for (next = std::max(next, at.front()); next <= at.back(); ++next) wide[next % 4] = widened_row(next);
-    const float *a = wide[at[0] % 4].data(), *b = wide[at[1] % 4].data();
-    const float *c = wide[at[2] % 4].data(), *d = wide[at[3] % 4].data();
-    for (size_t start = 0; start < row_bytes; start += kRun) {
-      std::array<uint8_t, kRun> run;
-      for (size_t n = 0, from = start; n < kRun; ++n, ++from) {
-        const float level = weight[0] * a[from] + weight[1] * b[from] + weight[2] * c[from] + weight[3] * d[from];
-        run[n] = static_cast<int>(clamped_level(level + kRoundingHalf));
-      }
-      std::memcpy(&rgb[start], run.data(), std::min(kRun, row_bytes - start));
-    }
+    const auto row = [&](int ray) { return wide[ray % 4].data(); };
+    mix_rows({row(at[0]), row(at[1]), row(at[2]), row(at[3])}, weight, rgb.first(row_bytes));
   }
 }
 
