@@ -12,6 +12,8 @@ namespace {
 // theirs.
 constexpr size_t kMostSpareBytes = 160 << 20;
 constexpr size_t kChoosersKept = 32;
+// A task can wait for this much fresh memory. A holder that is never idle would otherwise decode its regions for ever.
+constexpr size_t kQuicklyTouchedBytes = 2 << 20;
 
 // Fitting a decoded brick to a transfer function takes this share of the time that decoding it would.
 constexpr double kWarmShare = 0.05;
@@ -239,7 +241,7 @@ std::shared_ptr<const Brick> BrickReader::decode_once(const Geometry& geometry, 
 
 // Once the spares are all out, a large brick takes fresh memory in any case. Keeping it then costs nothing more.
 bool BrickReader::keeps_at_once(const Fetch& fetch, size_t bytes) const {
-  if (!fetch.is_large()) return cache_.wants_decoded(fetch.key, bytes);
+  if (fetch.brick_bytes < kQuicklyTouchedBytes) return cache_.wants_decoded(fetch.key, bytes);
   return spares_->bytes_out + bytes > kMostSpareBytes && cache_.used_bytes() + bytes < cache_.limit_bytes() / 2;
 }
 
