@@ -69,7 +69,7 @@ struct Task {
 };
 
 // What a holder spends on a task besides drawing it: messages, look-ups and set-up.
-constexpr double kEffortPerTask = 50'000;
+constexpr double kEffortPerTask = 110'000;
 
 // How many blocks are drawn at each level.
 using LevelCounts = std::array<int, kLevels>;

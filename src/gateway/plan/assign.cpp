@@ -14,6 +14,8 @@ namespace {
 
 // Urgent work counts this share of the queue that it would pass.
 constexpr double kCourtesy = 0.3;
+// What a holder cannot put down for urgent work, which therefore prefers fast holders.
+constexpr double kEffortUnderWay = 300'000;
 // Gateways see the same reports, so each misjudges speeds by up to this, differently.
 constexpr double kJitter = 0.15;
 
@@ -214,14 +216,18 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
     if (!bricks) bricks = bricks_of(estimate, candidate.region);
     // Urgent work passes the queue, but should not push out work that only this holder can do.
     const double passed_s = is_urgent ? holder.processor.wait_s(Priority::normal, now) : 0;
+    // A further task in an order costs far less than another order.
+    const double joining_s = holder.last_booked == now ? 0 : grain_s;
+    const double reluctance_s = to_seconds(holder.round_trip) / 2 + kCourtesy * passed_s + joining_s +
+                                (is_urgent ? kEffortUnderWay / holder.speed : 0) +
+                                (is_well(candidate.holder) ? 0 : kMaxLimitMs / 1e3);
     Offer& offer = offers.emplace_back(Offer{.share = {candidate},
                                              .wait_s = holder.processor.wait_s(priority, now),
                                              .set_up_s = kEffortPerTask / holder.speed,
                                              .whole_s = effort(estimate) / holder.speed,
                                              .link_wait_s = holder.link.wait_s(priority, now),
                                              .whole_link_s = bytes(estimate) * holder.link_s_per_byte,
-                                             .reluctance_s = to_seconds(holder.round_trip) / 2 + kCourtesy * passed_s +
-                                                             (is_well(candidate.holder) ? 0 : kMaxLimitMs / 1e3),
+                                             .reluctance_s = reluctance_s,
                                              .bias = 1 + kJitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
     offer.add_reading(bricks->needs, holder, priority, now);
     wholes_per_s += 1 / std::max(offer.whole_s, offer.whole_link_s);
