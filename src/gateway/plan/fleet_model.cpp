@@ -12,6 +12,8 @@ constexpr double kLongestWaitSeconds = 2;
 // Of the room on a gateway's link and loop, for a frame beyond its user's share.
 constexpr double kShareForExtras = 0.15;
 constexpr double kStarvedSlowdown = 20;
+// A pass waits for its last task, which is later than the mean.
+constexpr double kLastOverMean = 3;
 // An order may be this long, beyond the round trip, in showing up in a holder's reports.
 constexpr Duration kReportLag = std::chrono::milliseconds(15);
 
@@ -107,10 +109,10 @@ Seconds FleetModel::backlog(Priority priority, Time now) const {
   return {drawing / all, reading / all, link.backlog_s(priority, now), loop.backlog_s(priority)};
 }
 
-Tariff FleetModel::tariff(Priority priority, double time_s, bool is_extra, Time now) const {
+Tariff FleetModel::tariff(Priority priority, double time_s, double all_s, bool is_extra, Time now) const {
   Seconds waits = backlog(priority, now);
-  waits[kHolders] += hidden_wait_s_;
-  Tariff tariff = prices.tariff(waits, time_s, tuning);
+  waits[kHolders] += hidden_wait_s_ / kLastOverMean;
+  Tariff tariff = prices.tariff(waits, time_s, all_s, tuning);
   // Holders put such work last, but a gateway's link and loop know no priorities.
   for (const Resource own : {kGatewayLink, kGatewayLoop}) {
     if (is_extra) tariff.room[own] = kShareForExtras * time_s - waits[own];
@@ -121,8 +123,8 @@ Tariff FleetModel::tariff(Priority priority, double time_s, bool is_extra, Time 
 void FleetModel::sample(const Overdue& overdue, Time now) {
   const Duration elapsed = std::min<Duration>(now - std::exchange(sampled_, now), std::chrono::milliseconds(200));
   link.recover(elapsed);
-  // A few tasks may be late for reasons of their own. A pass waits for its last, which is later than the mean.
-  constexpr double kFewTasks = 50, kLastOverMean = 3, kFadeSeconds = 0.5;
+  // A few tasks may be late for reasons of their own.
+  constexpr double kFewTasks = 50, kFadeSeconds = 0.5;
   hidden_wait_s_ = std::max(kLastOverMean * overdue.seconds / (overdue.tasks + kFewTasks),
                             hidden_wait_s_ * std::exp(-to_seconds(elapsed) / kFadeSeconds));
   double urgent = 0;

@@ -112,7 +112,7 @@ class FleetModel {
   double stretch() const { return 1 / (1 - 0.9 * urgent_share_); }
   double urgent_share() const { return urgent_share_; }
   // What a pass with so many seconds pays, and has room for. One that `is_extra` is beyond its user's share.
-  Tariff tariff(Priority priority, double time_s, bool is_extra, Time now) const;
+  Tariff tariff(Priority priority, double time_s, double all_s, bool is_extra, Time now) const;
   // How far tasks are behind their forecasts. Queues that nobody reports show in it.
   double hidden_wait_s() const { return hidden_wait_s_; }
   // Moves those and the prices. Call it several times a second.

@@ -12,6 +12,8 @@ constexpr double kIdleSeconds = 0.003, kMemorySeconds = 2;
 constexpr double kFreeSeconds = 0.15, kLoneLogPrice = 3;
 // No pass fills a resource for more than this share of its time.
 constexpr double kFullest = 0.85;
+// A burst that raised the logarithm further would leave the next frames with only their sketches.
+constexpr double kMostSurge = 11;
 // Bounds on the controller, so that it recovers from an overload within seconds.
 constexpr double kMostExcess = 4, kHighestLogPrice = 25;
 
@@ -60,14 +62,15 @@ void Prices::follow(const Seconds& backlog, Duration elapsed, const Tuning& tuni
   }
 }
 
-Tariff Prices::tariff(const Seconds& backlog, double time_s, const Tuning& tuning) const {
+Tariff Prices::tariff(const Seconds& backlog, double time_s, double all_s, const Tuning& tuning) const {
   Tariff tariff{.favour = tuning.favour};
   if (is_contended()) tariff.steepness = tuning.steepness / time_s;
   if (!is_contended()) tariff.free_s = kFreeSeconds;
   for (int resource = 0; resource < kResources; ++resource) {
-    const double wait_s = std::min(backlog[resource], time_s);
     const double lone = resource < kGatewayLink ? kLoneLogPrice : 0;  // Other gateways may want the holders.
-    const double surge = is_contended() ? tuning.base + tuning.surge * std::pow(wait_s / time_s, 2) : lone;
+    const double surge = is_contended()
+                             ? tuning.base + std::min(tuning.surge * std::pow(backlog[resource] / all_s, 3), kMostSurge)
+                             : lone;
     tariff.price[resource] = std::expm1(log_prices_[resource] + surge);
     // Holders draw later frames' sketches first, but a gateway knows no priorities and has to leave room for them.
     tariff.room[resource] = kFullest * time_s - (resource < kGatewayLink ? 1 : 2) * backlog[resource];

@@ -39,11 +39,12 @@ class Prices {
   void note_declined(double seconds, const Tuning& tuning);
   void follow(const Seconds& backlog, Duration elapsed, const Tuning& tuning);
 
-  // For a pass that has `time_s` seconds.
-  Tariff tariff(const Seconds& backlog, double time_s, const Tuning& tuning) const;
+  // For a pass that has `time_s` seconds left of its frame's `all_s`.
+  Tariff tariff(const Seconds& backlog, double time_s, double all_s, const Tuning& tuning) const;
   // Whether much of what was ordered has lately been handed back. With no new orders that ends within a few seconds.
   bool is_overrun() const { return declined_s_ > 0.1 * ordered_s_ + 0.005; }
   bool is_contended() const { return contended_s_ > 0; }
+  const Seconds& log_prices() const { return log_prices_; }
   double log_price(Resource resource) const { return log_prices_[resource]; }
 
  private:

@@ -109,7 +109,7 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
 
   const auto plan_at = [&](Priority priority, bool is_free) -> std::optional<PassPlan> {
     const double time_s = to_seconds(times.safe(now) - now);
-    Tariff tariff = fleet.tariff(priority, time_s, terms_.others > 0, now);
+    Tariff tariff = fleet.tariff(priority, time_s, to_seconds(times.finish - times.arrived), terms_.others > 0, now);
     if (is_free) tariff.price = {};
     tariff.room[kHolders] = std::min(tariff.room[kHolders], most_s_);
     std::optional<PassPlan> plan =

@@ -25,6 +25,12 @@ bool is_turned(const View& before, const View& view) {
          std::abs(zoom(before.camera) - zoom(view.camera)) < zoom(view.camera) / 4;
 }
 
+void log_load(const FleetModel& fleet, Time now) {
+  spdlog::debug("load: backlogs {:.2f}, hidden {:.2f}, log prices {:.1f}, urgent {:.2f}, speed {:.0f}M",
+                fmt::join(fleet.backlog(Priority::normal, now), " "), fleet.hidden_wait_s(),
+                fmt::join(fleet.prices.log_prices(), " "), fleet.urgent_share(), fleet.capacity() / 1e6);
+}
+
 }  // namespace
 
 Scheduler::Frame* Scheduler::find(FrameId frame) {
@@ -173,6 +179,7 @@ void Scheduler::tick(Time now) {
     Overdue overdue;
     for (const auto& [id, frame] : frames_) overdue += frame.work ? frame.work->overdue() : Overdue();
     fleet_.sample(overdue, sampled_ = now);
+    if (fleet_.prices.is_contended() && spdlog::should_log(spdlog::level::debug)) log_load(fleet_, now);
   }
   for (auto next = frames_.begin(); next != frames_.end();) {
     Frame& frame = next++->second;
