@@ -24,7 +24,7 @@ class PlannerTest : public testing::Test {
   }
 
   PassPlan refine(const RankedView& ranked_view, Duration time) const {
-    const Tariff tariff = fleet.prices.tariff({}, to_seconds(time), fleet.tuning);
+    const Tariff tariff = fleet.prices.tariff({}, to_seconds(time), to_seconds(time), fleet.tuning);
     const Planner planner(ranked_view, timestep, fleet);
     return planner.plan_better(planner.error_of({}), tariff, 0, 0, terms_of(Priority::normal, time))
         .value_or(PassPlan());

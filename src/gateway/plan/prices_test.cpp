@@ -38,8 +38,8 @@ TEST(Prices, ALoneUserPaysNothingForTheirOwnBacklogAndLittleForALargePass) {
   prices.note_arrival({});
   const Seconds own{1, 1, 1, 1};
   for (int step = 0; step < 40; ++step) prices.follow(own, 50ms, kTuning);
-  const Tariff tariff = prices.tariff(own, 2, kTuning);
-  EXPECT_EQ(tariff.cost(own), Prices().tariff({}, 2, kTuning).cost(own));
+  const Tariff tariff = prices.tariff(own, 2, 2, kTuning);
+  EXPECT_EQ(tariff.cost(own), Prices().tariff({}, 2, 2, kTuning).cost(own));
   EXPECT_EQ(tariff.cost({0.1, 0.1, 1, 1}), 0);
   EXPECT_GT(tariff.cost(own), tariff.harm(1) - tariff.harm(0));
   EXPECT_LT(tariff.cost(own), tariff.harm(6) - tariff.harm(0));
