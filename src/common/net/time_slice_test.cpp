@@ -31,7 +31,7 @@ TEST_F(TimeSliceTest, AMailboxCutsItsBatchesAndKeepsTheirOrder) {
   asio::io_context sender;
   Mailbox mailbox(sender, loop_, {});
   for (const size_t first : {0, 3}) {
-    for (size_t piece = first; piece < first + 3; ++piece) mailbox.post([this, piece] { work(piece); }, true);
+    for (size_t piece = first; piece < first + 3; ++piece) mailbox.post([this, piece] { work(piece); });
     sender.restart();
     sender.run();
   }

@@ -63,7 +63,7 @@ TEST_F(KnownIssues, AnUnseenLooksSketchThatCompressesWellIsRefusedNeedlessly) {
 }
 
 TEST_F(KnownIssues, ASketchThatIsHandedBackAndRefusedLeavesABacklogThatCountsAgainstOthers) {
-  add_test_holders(scheduler.fleet(), 5e4);
+  add_test_holders(scheduler.fleet(), 9e4);
   request(1);
   run_for(200ms, [](const SentTask&) { return ResultKind::declined; });
   ASSERT_THAT(kinds_for(1), testing::ElementsAre(Received::refusal));

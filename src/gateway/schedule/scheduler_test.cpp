@@ -367,7 +367,7 @@ TEST_F(Endings, AnEmptyViewIsNotRefusedOnASwampedFleet) {
 }
 
 TEST_F(Endings, ASketchThatNeedsMostOfItsTimeIsNotRefused) {
-  add_test_holders(scheduler.fleet(), 2.2e5);
+  add_test_holders(scheduler.fleet(), 4e5);
   request(1, 400);
   run_for(150ms, none_answers);
   run_for(450ms, all_draw);
@@ -479,7 +479,7 @@ TEST_F(Endings, AHugeFrameThatIsQuicklyComposedDrawsUntilItsTimeIsUp) {
 }
 
 TEST_F(Endings, ASketchThatNeedsHalfOfItsTimeOnAnIdleFleetIsDrawn) {
-  add_test_holders(scheduler.fleet(), 1e5);
+  add_test_holders(scheduler.fleet(), 1.65e5);
   request(std::nullopt);
   for (const HolderModel& holder : scheduler.fleet().holders())
     ASSERT_LT(holder.processor.wait_s(Priority::urgent, now), 1);

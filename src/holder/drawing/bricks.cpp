@@ -241,7 +241,8 @@ std::shared_ptr<const Brick> BrickReader::decode_once(const Geometry& geometry, 
 
 // Once the spares are all out, a large brick takes fresh memory in any case. Keeping it then costs nothing more.
 bool BrickReader::keeps_at_once(const Fetch& fetch, size_t bytes) const {
-  if (fetch.brick_bytes < kQuicklyTouchedBytes) return cache_.wants_decoded(fetch.key, bytes);
+  if (!fetch.is_large() || (fetch.key.region && fetch.brick_bytes < kQuicklyTouchedBytes))
+    return cache_.wants_decoded(fetch.key, bytes);
   return spares_->bytes_out + bytes > kMostSpareBytes && cache_.used_bytes() + bytes < cache_.limit_bytes() / 2;
 }
 
