@@ -9,6 +9,10 @@ namespace {
 // How much reading each of the measurements remembers.
 constexpr double kRecentSeconds = 0.4, kUsualSeconds = 10;
 
+// Reads from the system's cache are so many that they would hide the disk for seconds. So a read that is this much
+// slower, and not short, counts as much as all before it.
+constexpr double kSuddenFactor = 5, kTellingSeconds = 0.02;
+
 // A read that waits longer has met a stall, which says little of what is usual.
 constexpr double kLongestUsualWaitSeconds = 0.25;
 constexpr Duration kRest = std::chrono::seconds(3);
@@ -22,7 +26,8 @@ void DiskMeter::Cost::add(double count, double wait_s, double seconds) {
   const auto fade = [&](Sums& sums, double wait, double keep) {
     sums = {keep * sums.count + count, keep * sums.seconds + wait};
   };
-  fade(recent, wait_s, std::exp(-seconds / kRecentSeconds));
+  const bool has_slowed = wait_s > std::max(kTellingSeconds, kSuddenFactor * count * recent.mean());
+  fade(recent, wait_s, std::min(std::exp(-seconds / kRecentSeconds), has_slowed ? count / recent.count : 1));
   fade(usual, std::min(wait_s, kLongestUsualWaitSeconds),
        std::exp(-std::min(seconds, kLongestUsualWaitSeconds) / kUsualSeconds));
 }
