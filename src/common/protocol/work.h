@@ -78,6 +78,9 @@ struct Order {
   FrameId frame = 0;
   std::shared_ptr<const Subject> subject;
   std::vector<Task> tasks;
+  // Its tasks' voxels are only read, while no task needs the disk, and nothing is answered. It replaces the last such
+  // order with this `frame`.
+  bool reads_ahead = false;
 };
 
 enum class ResultKind : uint8_t {

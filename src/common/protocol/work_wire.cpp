@@ -163,6 +163,7 @@ wire::Order OrderEncoder::encode(const Order& order) {
   const Subject& subject = *order.subject;
   wire::Order message;
   message.set_frame(order.frame);
+  message.set_reads_ahead(order.reads_ahead);
   *message.mutable_timestep() = to_wire(subject.timestep);
   *message.mutable_geometry() = to_wire(subject.geometry);
   message.set_content(subject.content);
@@ -192,6 +193,7 @@ Order OrderDecoder::decode(const wire::Order& message) {
               std::make_shared<const Subject>(from_wire(message.timestep()), from_wire(message.geometry()),
                                               decode_view(view, transfers_[view.transfer_slot()]), message.content())};
   for (const wire::Task& task : message.tasks()) order.tasks.push_back(decode_task(task, *order.subject));
+  order.reads_ahead = message.reads_ahead();
   return order;
 }
 

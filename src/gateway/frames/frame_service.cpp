@@ -24,16 +24,18 @@ int thread_count(int most) { return std::clamp<int>(usable_cores(), 2, most); }
 class FrameService::Stream : public FrameStream {
  public:
   Stream(FrameService& service, const std::string& user, FrameSink& sink)
-      : service_(service), id_(service.scheduler_.open(user, sink, Clock::now())) {}
+      : service_(service), user_(user), id_(service.scheduler_.open(user, sink, Clock::now())) {}
   ~Stream() override { service_.scheduler_.close(id_); }
 
   void request(FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq, Time arrived) override {
+    service_.reader_ahead_.note(user_, seq ? id_ : 0, request, *timestep.facts);
     service_.scheduler_.request(id_, std::move(request), std::move(timestep), seq, arrived, Clock::now());
     service_.tick_timer_.cancel();
   }
 
  private:
   FrameService& service_;
+  const std::string user_;
   const StreamId id_;
 };
 

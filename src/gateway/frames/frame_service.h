@@ -9,6 +9,7 @@
 #include "gateway/frames/link_probe.h"
 #include "gateway/frames/loan_desk.h"
 #include "gateway/frames/order_pacer.h"
+#include "gateway/frames/reader_ahead.h"
 #include "gateway/schedule/scheduler.h"
 
 namespace dlvr {
@@ -20,6 +21,7 @@ class FrameService : public FrameSource, private SchedulerHost {
 
   std::unique_ptr<FrameStream> open(const std::string& user, FrameSink& sink) override;
   double link_bytes_per_s() const override { return scheduler_.fleet().link.bytes_per_s(); }
+  void find_timesteps_with(ReaderAhead::FindTimestep find) { reader_ahead_.find_timesteps_with(std::move(find)); }
 
  private:
   class Stream;
@@ -56,6 +58,7 @@ class FrameService : public FrameSource, private SchedulerHost {
   asio::steady_timer tick_timer_;
   asio::thread_pool workers_;  // Its own, so that no upload stands before a frame.
   Composer composer_;
+  ReaderAhead reader_ahead_{node_.loop(), workers_, scheduler_.fleet(), std::bind_front(&FrameService::order, this)};
 };
 
 }  // namespace dlvr

@@ -18,6 +18,8 @@ constexpr double kCourtesy = 0.3;
 constexpr double kEffortUnderWay = 300'000;
 // Gateways see the same reports, so each misjudges speeds by up to this, differently.
 constexpr double kJitter = 0.15;
+// On a slower link than this, bytes are dearer than the holders' time to save them.
+constexpr double kThriftyBytesPerSecond = 40e6;
 
 StripeMask stripes_between(int first, int end) {
   return end - first >= kStripePeriod ? ~StripeMask{0} : std::rotl((StripeMask{1} << (end - first)) - 1, first);
@@ -279,6 +281,33 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
     sharing.shares.push_back(std::move(share));
   }
   return with_borrowers(estimate, std::move(sharing), now);
+}
+
+std::shared_ptr<const std::vector<Level>> Assigner::levels_of(const PieceEstimate& estimate) const {
+  std::vector<Level> levels(estimate.piece.box.count(), kMissing);
+  for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece))
+    levels[estimate.piece.box.offset(entry.at)] = estimate.cuts.level(entry.rank);
+  return std::make_shared<const std::vector<Level>>(std::move(levels));
+}
+
+Task Assigner::task_for(const PieceEstimate& estimate, std::shared_ptr<const std::vector<Level>> levels,
+                        const Share& share) const {
+  Task task{.blocks = estimate.piece.box,
+            .levels = std::move(levels),
+            .region = share.by.region,
+            .stripes = share.stripes,
+            .first_stripe = estimate.first_stripe,
+            .end_stripe = estimate.end_stripe,
+            .effort = static_cast<float>(share.part * effort(estimate)),
+            .thrifty = fleet_.link.bytes_per_s() < kThriftyBytesPerSecond,
+            .bytes = static_cast<float>(share.part * bytes(estimate))};
+  const TimestepFacts& facts = *timestep_.facts;
+  for (int64_t n = 0; !task.region && n < task.blocks.count(); ++n) {
+    if ((*task.levels)[n] == kMissing) continue;
+    task.fingerprints.push_back(facts.fingerprints[facts.geometry.block_id(task.blocks.at(n))]);
+  }
+  for (const HolderId lender : share.lenders) task.lenders.push_back({lender});
+  return task;
 }
 
 double Assigner::seconds_to_send_style(const Sharing& sharing) const {

@@ -95,6 +95,10 @@ class Assigner {
   // Gets these stripes done soon, without cutting the work into crumbs. `candidates` is not empty.
   Sharing share(const PieceEstimate& estimate, StripeMask stripes, const std::vector<Drawer>& candidates,
                 Priority priority, Time now) const;
+  std::shared_ptr<const std::vector<Level>> levels_of(const PieceEstimate& estimate) const;
+  // It has no id, priority or time yet.
+  Task task_for(const PieceEstimate& estimate, std::shared_ptr<const std::vector<Level>> levels,
+                const Share& share) const;
   // What the gateway's link needs for the transfer function, to the holders that lack it. Ask before booking.
   double seconds_to_send_style(const Sharing& sharing) const;
   void book(const Sharing& sharing, Time now);

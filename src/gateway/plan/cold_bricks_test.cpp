@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "gateway/plan/planner.h"
+#include "gateway/plan/read_ahead.h"
 #include "gateway/plan/test_fleet.h"
 
 namespace dlvr {
@@ -63,6 +63,42 @@ TEST_F(ColdBricksTest, ALargeRegionIsDrawnWholeOnlyIfItIsWarm) {
   EXPECT_GT(cover_all(ranked_view, 2).assignments.size(), 1);
   report(4, {.warm = {tag({0, 0, 0}, 2, 2)}});
   EXPECT_EQ(cover_all(ranked_view, 2).assignments.size(), 1);
+}
+
+TEST_F(ColdBricksTest, WithNoTimeForTheDisksAPassBuysWhatIsInMemory) {
+  const RankedView ranked_view = test_ranked_view(timestep, 1);
+  const Planner planner(ranked_view, timestep, fleet);
+  const Tariff tariff{.room = {10, 1e-6, 10, 10}};
+  EXPECT_TRUE(planner.best_cuts(tariff).is_coarsest());
+  const BlockId block = ranked_view.ranking()[0].id;
+  report((*timestep.replicas)[block][1], {.warm = {tag(timestep.facts->geometry.block_at(block), 0, 0)}});
+  EXPECT_EQ(planner.best_cuts(tariff).level(0), 0);
+}
+
+TEST_F(ColdBricksTest, OneHolderReadsABlockAheadUnlessOneHasIt) {
+  const RankedView ranked_view = test_ranked_view(timestep, 1);
+  const auto tasks = plan_reading(ranked_view, timestep, fleet, 2s, 2s, kTestStart);
+  ASSERT_EQ(tasks.size(), 1);
+  const auto& [holder, own] = *tasks.begin();
+  EXPECT_EQ(*own.at(0).levels, std::vector<Level>{0});
+  report(holder, {.warm = {tag(own[0].blocks.low, 0, 0)}});
+  EXPECT_TRUE(plan_reading(ranked_view, timestep, fleet, 2s, 2s, kTestStart).empty());
+}
+
+TEST(RequestPredictor, FollowsPlaybackEitherWayAndADragOnceASecond) {
+  RequestPredictor predictor;
+  Time now = kTestStart + 1h;
+  const auto next_after = [&](uint32_t timestep, Duration pause) {
+    const std::optional<Forecast> forecast = predictor.next_after({7, timestep}, now += pause);
+    return forecast ? static_cast<int>(forecast->timestep) : -1;
+  };
+  EXPECT_EQ(next_after(3, 2s), -1);
+  EXPECT_EQ(next_after(5, 2s), 7);
+  EXPECT_EQ(next_after(4, 2s), 3);
+  EXPECT_EQ(next_after(1, 2s), -1);
+  EXPECT_EQ(next_after(1, 2s), -1);
+  EXPECT_EQ(next_after(1, 100ms), 1);
+  EXPECT_EQ(next_after(1, 100ms), -1);
 }
 
 }  // namespace

@@ -2,8 +2,7 @@
 // ranking.
 #pragma once
 
-#include "gateway/plan/fleet_model.h"
-#include "gateway/plan/ranked_view.h"
+#include "gateway/plan/disk_demand.h"
 
 namespace dlvr {
 
@@ -22,7 +21,7 @@ struct Cuts {
 
 // What one more unit of each thing takes of its resource.
 struct UnitCosts {
-  double effort = 0, byte_read = 0, byte_sent = 0, piece = 0;
+  double effort = 0, disk = 1, byte_sent = 0, piece = 0;
 };
 
 struct CutTerms {
@@ -32,6 +31,7 @@ struct CutTerms {
   double ray_weight = 1;                 // Fewer rays lose so many times what the score expects.
   std::array<double, kRayGrids> risk{};  // The error that late pieces are expected to add.
   std::vector<Cuts> most = std::vector(kRayGrids, Cuts::all_at(0));  // By grid.
+  DiskDemand disks;                                                  // May be empty.
 };
 
 struct CutChoice {
@@ -45,7 +45,6 @@ struct CutChoice {
 double expected_bytes(const RankedView::Mark& mark, RayGrid grid, Level level, const Rates& rates);
 
 // The cuts with the least harm and cost together, of those that there is room for. Without any, the loss is infinite.
-CutChoice choose_cuts(const RankedView& ranked_view, const Geometry& geometry, const Rates& rates,
-                      const CutTerms& terms);
+CutChoice choose_cuts(const RankedView& ranked_view, const Rates& rates, const CutTerms& terms);
 
 }  // namespace dlvr

@@ -56,7 +56,7 @@ CutTerms terms_of(double effort_per_s, double price = 0) {
 }
 
 CutChoice choose(const RankedView& ranked_view, const CutTerms& terms) {
-  return choose_cuts(ranked_view, kGeometry, first_rates(), terms);
+  return choose_cuts(ranked_view, first_rates(), terms);
 }
 
 TEST(Cuts, GiveEachRankItsLevel) {

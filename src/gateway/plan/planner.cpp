@@ -17,10 +17,12 @@ constexpr double kLateBlocks = 2;
 
 // Scales the unit costs so that they would have predicted what the cover came to.
 void calibrate(UnitCosts& costs, const Seconds& predicted, const Seconds& found) {
-  const std::array units{&costs.effort, &costs.byte_read, &costs.byte_sent, &costs.piece};
+  const std::array units{&costs.effort, &costs.disk, &costs.byte_sent, &costs.piece};
   for (int resource = 0; resource < kResources; ++resource) {
     if (predicted[resource] > 0) *units[resource] *= found[resource] / predicted[resource];
   }
+  // Cuts that need little of the disks say little of those that need much.
+  costs.disk = std::clamp(costs.disk, 0.5, 2.0);
 }
 
 }  // namespace
@@ -43,12 +45,13 @@ double Planner::error_of(const Cuts& cuts) const {
 }
 
 // Coarse levels hide the detail that rays would lose, so such a picture can only raise the estimate.
-void Planner::note_ray_error(const Cuts& cuts, double measured) {
+bool Planner::note_ray_error(const Cuts& cuts, double measured) {
   constexpr double kNoise = 0.3, kLeastWeight = 0.5, kMostWeight = 20;
   const double expected = ranked_view_.marks().back().error[cuts.grid][0];
   const bool shows_all = error_of({cuts.ends}) < expected;
   const double least = shows_all ? kLeastWeight : bias_.ray_error;
   bias_.ray_error = std::clamp((measured + kNoise) / (expected + kNoise), least, kMostWeight);
+  return shows_all || bias_.ray_error > least;
 }
 
 Seconds Planner::demand_of_full_detail() const {
@@ -57,22 +60,22 @@ Seconds Planner::demand_of_full_detail() const {
   return choose(terms).demand;
 }
 
+Cuts Planner::best_cuts(const Tariff& tariff) const {
+  CutTerms terms = cut_terms(tariff);
+  terms.sparsest = ranked_view_.sparsest_grid();
+  return choose(terms).cuts;
+}
+
 CutChoice Planner::choose(const CutTerms& terms) const {
-  return choose_cuts(ranked_view_, timestep_.facts->geometry, *fleet_.rates.of(ranked_view_.style()), terms);
+  return choose_cuts(ranked_view_, *fleet_.rates.of(ranked_view_.style()), terms);
 }
 
 CutTerms Planner::cut_terms(const Tariff& tariff) const {
   const double capacity = fleet_.capacity();
-  // At first every block counts as cold. The first cover shows how many are.
-  double byte_read = 0;
-  for (const HolderModel& holder : fleet_.holders()) {
-    if (holder.standing == Standing::well)
-      byte_read += std::pow(holder.speed / capacity, 2) * holder.reads.cold[0].disk_s;
-  }
-  if (!may_be_large(timestep_.facts->geometry, 0, 0)) byte_read = 0;
   return {.tariff = tariff,
-          .costs = {bias_.effort / capacity, byte_read, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()},
-          .ray_weight = bias_.ray_error};
+          .costs = {bias_.effort / capacity, 1, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()},
+          .ray_weight = bias_.ray_error,
+          .disks = disk_demand(ranked_view_, timestep_, fleet_)};
 }
 
 // The more of the time a piece needs, the less there is for a second try, and the likelier it ends a level coarser.

@@ -17,11 +17,13 @@ class Planner {
   // this error.
   std::optional<PassPlan> plan_better(double error, const Tariff& tariff, RayGrid densest, RayGrid sparsest,
                                       const PassTerms& terms) const;
+  // What the tariff allows, whether or not the holders can meet it.
+  Cuts best_cuts(const Tariff& tariff) const;
 
   // The mean squared error that is expected of a pass.
   double error_of(const Cuts& cuts) const;
-  // A picture with these cuts has shown what its rays lose.
-  void note_ray_error(const Cuts& cuts, double measured);
+  // A picture with these cuts has shown what its rays lose. Tells whether that says anything about the view.
+  bool note_ray_error(const Cuts& cuts, double measured);
   void set_effort_bias(double factor) { bias_.effort = factor; }
   const ViewBias& bias() const { return bias_; }
   Seconds demand_of_full_detail() const;

@@ -13,13 +13,17 @@ constexpr double kFreeSeconds = 0.15, kLoneLogPrice = 3;
 // No pass fills a resource for more than this share of its time.
 constexpr double kFullest = 0.85;
 // A burst that raised the logarithm further would leave the next frames with only their sketches.
-constexpr double kMostSurge = 11;
+constexpr double kMostSurge = 15;
+// Disks have no urgent work to make way for, and no cost that their backlog leaves out, so theirs may be longer.
+constexpr Seconds kTolerance{1, 1.7, 1, 1};
 // Bounds on the controller, so that it recovers from an overload within seconds.
-constexpr double kMostExcess = 4, kHighestLogPrice = 25;
+constexpr double kMostExcess = 4, kHighestLogPrice = 30;
 
 }  // namespace
 
 double Tariff::harm(double error) const { return std::pow(std::max(error, 0.0) + 1, favour + 1) / (favour + 1); }
+
+double Tariff::error_with_harm(double harm) const { return std::pow((favour + 1) * harm, 1 / (favour + 1)) - 1; }
 
 double Tariff::cost(const Seconds& demand) const {
   double sum = 0;
@@ -53,7 +57,7 @@ void Prices::follow(const Seconds& backlog, Duration elapsed, const Tuning& tuni
   ordered_s_ *= kept, declined_s_ *= kept;
   contended_s_ -= to_seconds(elapsed);
   for (int resource = 0; resource < kResources; ++resource) {
-    const double target = tuning.target * (resource < kGatewayLink ? 1 : 2.0 / 3);
+    const double target = tuning.target * kTolerance[resource] * (resource < kGatewayLink ? 1 : 2.0 / 3);
     // Each gateway has a few frames of its own, whose backlog swings too widely for the price to wait.
     const double gain = tuning.gain * (resource < kGatewayLink ? 1 : 1.5);
     const double excess = is_contended() ? std::min(backlog[resource] / target - 1, kMostExcess) : -kMostExcess;
@@ -68,9 +72,11 @@ Tariff Prices::tariff(const Seconds& backlog, double time_s, double all_s, const
   if (!is_contended()) tariff.free_s = kFreeSeconds;
   for (int resource = 0; resource < kResources; ++resource) {
     const double lone = resource < kGatewayLink ? kLoneLogPrice : 0;  // Other gateways may want the holders.
-    const double surge = is_contended()
-                             ? tuning.base + std::min(tuning.surge * std::pow(backlog[resource] / all_s, 3), kMostSurge)
-                             : lone;
+    const double surge =
+        is_contended()
+            ? tuning.base +
+                  std::min(tuning.surge * std::pow(backlog[resource] / kTolerance[resource] / all_s, 3), kMostSurge)
+            : lone;
     tariff.price[resource] = std::expm1(log_prices_[resource] + surge);
     // Holders draw later frames' sketches first, but a gateway knows no priorities and has to leave room for them.
     tariff.room[resource] = kFullest * time_s - (resource < kGatewayLink ? 1 : 2) * backlog[resource];

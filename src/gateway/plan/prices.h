@@ -24,6 +24,7 @@ struct Tariff {
   // What a picture with this mean squared error costs its user. It grows faster than the error, so that the resources
   // go to the frames that look worst.
   double harm(double error) const;
+  double error_with_harm(double harm) const;
   // The harm that this demand does to other frames.
   double cost(const Seconds& demand) const;
   bool has_room_for(const Seconds& demand) const;

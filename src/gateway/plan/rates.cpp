@@ -55,4 +55,10 @@ void RateBook::observe(Style style, RayGrid grid, Level finest, const Outcome& o
   if (const std::shared_ptr<Rates>& own = find(style); own != all_) teach(*own);
 }
 
+// Too few rays cost a frame far more than too many cost the others, so it rises faster than it falls.
+void RateBook::observe_ray_error(Style style, double factor) {
+  if (const std::shared_ptr<Rates>& own = find(style); own != all_)
+    own->ray_error = std::lerp(own->ray_error, std::max(factor, 1.0), factor > own->ray_error ? 0.5 : 0.15);
+}
+
 }  // namespace dlvr

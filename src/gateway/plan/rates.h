@@ -30,7 +30,9 @@ struct Rate {
   Correction effort, bytes_per_pixel;
 };
 
-using Rates = std::array<std::array<Rate, kLevels>, kRayGrids>;
+struct Rates : std::array<std::array<Rate, kLevels>, kRayGrids> {
+  double ray_error = 1;  // The mean ViewBias::ray_error of recent views.
+};
 
 // Before any task has been seen.
 Rates first_rates();
@@ -53,6 +55,7 @@ class RateBook {
     double effort = 0, effort_expected = 0, bytes = 0, pixels = 0;
   };
   void observe(Style style, RayGrid grid, Level finest, const Outcome& outcome);
+  void observe_ray_error(Style style, double factor);
 
  private:
   // Gives the rates of all for a style that is not kept.

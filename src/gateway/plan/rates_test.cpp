@@ -22,6 +22,15 @@ TEST(RateBook, KeepsStylesApartAndStartsANewOneBetweenThem) {
   EXPECT_NEAR(bytes_per_pixel(book, 3), 1.8, 0.3);
 }
 
+TEST(RateBook, AStylesViewsTeachWhatItsRaysLose) {
+  RateBook book;
+  book.meet(1);
+  book.meet(2);
+  for (int view = 0; view < 4; ++view) book.observe_ray_error(1, 6);
+  EXPECT_NEAR(book.of(1)->ray_error, 6, 0.5);
+  EXPECT_EQ(book.of(2)->ray_error, 1);
+}
+
 TEST(RateBook, AStyleThatFollowsACostlyOneLearnsItsFinestLevelFromTheOthers) {
   RateBook book;
   book.meet(1);

@@ -7,8 +7,6 @@
 namespace dlvr {
 namespace {
 
-// On a slower link than this, bytes are dearer than the holders' time to save them.
-constexpr double kThriftyBytesPerSecond = 40e6;
 constexpr double kMostBias = 8;
 constexpr TaskId kTasksPerPass = 1 << 22;
 // A second try ends a pass sooner only when little else of it is out.
@@ -31,11 +29,7 @@ Dispatcher::Dispatcher(PassContext& frame, double effort_bias)
       assigner_(ranked_view_, frame.timestep, fleet_, fleet_.holders(), frame.seed, effort_bias) {}
 
 DrawingId Dispatcher::add(const PieceEstimate& estimate) {
-  std::vector<Level> levels(estimate.piece.box.count(), kMissing);
-  for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece)) {
-    levels[estimate.piece.box.offset(entry.at)] = estimate.cuts.level(entry.rank);
-  }
-  drawings_.push_back({estimate, std::make_shared<const std::vector<Level>>(std::move(levels))});
+  drawings_.push_back({estimate, assigner_.levels_of(estimate)});
   return drawings_.size() - 1;
 }
 
@@ -47,32 +41,12 @@ DrawingId Dispatcher::add_part(const Piece& part, DrawingId whole) {
   return id;
 }
 
-Task Dispatcher::task_for(const Drawing& drawing, const Share& share) const {
-  const PieceEstimate& estimate = drawing.estimate;
-  Task task{.blocks = estimate.piece.box,
-            .levels = drawing.levels,
-            .region = share.by.region,
-            .stripes = share.stripes,
-            .first_stripe = estimate.first_stripe,
-            .end_stripe = estimate.end_stripe,
-            .effort = static_cast<float>(share.part * assigner_.effort(estimate)),
-            .thrifty = fleet_.link.bytes_per_s() < kThriftyBytesPerSecond,
-            .bytes = static_cast<float>(share.part * assigner_.bytes(estimate))};
-  const TimestepFacts& facts = *frame_.timestep.facts;
-  for (int64_t n = 0; !task.region && n < task.blocks.count(); ++n) {
-    if ((*task.levels)[n] == kMissing) continue;
-    task.fingerprints.push_back(facts.fingerprints[facts.geometry.block_id(task.blocks.at(n))]);
-  }
-  for (const HolderId lender : share.lenders) task.lenders.push_back({lender});
-  return task;
-}
-
 void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time now) {
   assigner_.book(sharing, now);
   Drawing& drawing = drawings_[id];
   const bool is_first = drawing.attempts.empty() && !is_hedge;
   for (const Share& share : sharing.shares) {
-    Task task = task_for(drawing, share);
+    Task task = assigner_.task_for(drawing.estimate, drawing.levels, share);
     task.id = first_task_ + attempts_.size();
     drawing.attempts.push_back(attempts_.size());
     task.priority = sharing.priority;

@@ -114,7 +114,6 @@ class Dispatcher {
   std::vector<Event> unsent_events(const std::vector<DrawingId>& ids) const;
 
  private:
-  Task task_for(const Drawing& drawing, const Share& share) const;
   StripeMask left_by(DrawingId id, bool counts_doubted) const;
   void note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now);
   void end(Attempt& attempt);

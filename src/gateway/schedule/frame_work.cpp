@@ -111,7 +111,10 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
     const double time_s = to_seconds(times.safe(now) - now);
     Tariff tariff = fleet.tariff(priority, time_s, to_seconds(times.finish - times.arrived), terms_.others > 0, now);
     if (is_free) tariff.price = {};
-    tariff.room[kHolders] = std::min(tariff.room[kHolders], most_s_);
+    if (too_much_) {
+      const Resource scarce = (*too_much_)[kDisks] > (*too_much_)[kHolders] ? kDisks : kHolders;
+      tariff.room[scarce] = std::min(tariff.room[scarce], (*too_much_)[scarce] / 2);
+    }
     std::optional<PassPlan> plan =
         planner_.plan_better(error_now(), tariff, densest_, sparsest(), terms_for(priority, now));
     return plan && plan->cuts != now_shown.cuts ? plan : std::nullopt;
@@ -184,7 +187,7 @@ void FrameWork::tick(Time now) {
   }
   if (finer_ && finer_->is_failing() && times.finish - now > 2 * (times.finish - times.rescue())) {
     spdlog::debug("gave up a pass: {}", finer_->summary(now));
-    most_s_ = finer_->plan().demand[kHolders] / 2;
+    too_much_ = planner_.plan(finer_->plan().cuts, terms_for(Priority::normal, now)).demand;
     finer_.reset();
     refine_at_ = now;
   }
@@ -243,12 +246,13 @@ void FrameWork::note_png(bool is_kept, double ray_error, Time now) {
   const Shown shown = *std::exchange(taken_, std::nullopt);
   if (!is_kept) return;
   kept_ = shown;
-  if (!shown.is_sketch) most_s_ = HUGE_VAL;
+  if (!shown.is_sketch) too_much_.reset();
   if (shown.is_cut) {
     sketch_.reset();
     return stop_refining();
   }
-  if (shown.cuts.grid > 0 && !shown.has_holes) planner_.note_ray_error(shown.cuts, ray_error);
+  if (shown.cuts.grid > 0 && !shown.has_holes && planner_.note_ray_error(shown.cuts, ray_error) && !shown.is_sketch)
+    frame_.fleet.rates.observe_ray_error(frame_.ranked_view->style(), bias().ray_error);
   if (!shown.is_sketch && !shown.has_holes) sketch_.reset();
   if (refine_from_ != Time::max() && !(shown.is_sketch && finer_)) refine_at_ = std::max(now, refine_from_);
 }

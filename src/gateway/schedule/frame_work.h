@@ -88,8 +88,8 @@ class FrameWork {
   std::optional<Time> refine_at_;  // When to plan another pass, if ever.
   Time cut_at_;                    // When it last took a picture because its time was up.
   RayGrid densest_ = 0;
-  double most_s_ = HUGE_VAL;  // Of the fleet, for its next pass.
-  bool was_loaded_ = false;   // It has had to pay for a pass.
+  std::optional<Seconds> too_much_;  // The demand of a pass that it has just given up.
+  bool was_loaded_ = false;          // It has had to pay for a pass.
 };
 
 }  // namespace dlvr

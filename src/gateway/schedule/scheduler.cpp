@@ -100,7 +100,7 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
 }
 
 // A frame that waits for interactive ones does not take their share.
-FrameWork::Terms Scheduler::terms_of(const Frame& frame) const {
+FrameWork::Terms Scheduler::terms_of(const Frame& frame, Style style) const {
   const FrameRequest& request = frame.request;
   FrameWork::Terms terms{request.full_detail, request.needs_every_ray(),
                          request.full_detail || request.limit_ms > kLongestInteractiveMs};
@@ -111,6 +111,7 @@ FrameWork::Terms Scheduler::terms_of(const Frame& frame) const {
     if (terms.is_patient || !other.work->terms().is_patient) others.insert(other.stream);
   }
   terms.others = std::ssize(others);
+  terms.bias.ray_error = fleet_.rates.of(style)->ray_error;
   if (const Stream& own = streams_.at(frame.stream); is_turned(own.last_view, request.view)) terms.bias = own.last_bias;
   return terms;
 }
@@ -118,12 +119,13 @@ FrameWork::Terms Scheduler::terms_of(const Frame& frame) const {
 void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view, Time now) {
   Frame* frame = find(id);
   if (!frame) return;
-  fleet_.rates.meet(ranked_view->style());
+  const Style style = ranked_view->style();
+  fleet_.rates.meet(style);
   // In a drag, what is waiting may be its own stream's.
   if (streams_.at(frame->stream).pace.is_at_rest()) fleet_.prices.note_arrival(fleet_.backlog(Priority::normal, now));
   auto work = std::make_unique<FrameWork>(
       PassContext{std::move(ranked_view), frame->timestep, frame->times, fleet_, totals_, seed_ + (id << 16)}, policy_,
-      terms_of(*frame));
+      terms_of(*frame, style));
   PassPlan sketch = work->plan_sketch(now);
 
   // Its user's other frames may hold too much memory. One that can wait does, for up to half of its time.

@@ -90,7 +90,7 @@ class Scheduler {
   bool is_needless(const Frame& frame) const;
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
-  FrameWork::Terms terms_of(const Frame& frame) const;
+  FrameWork::Terms terms_of(const Frame& frame, Style style) const;
   void update_times(Frame& frame);
   void refine(Frame& frame, Time now);
   void advance(Frame& frame, Time now);

@@ -122,6 +122,7 @@ void DrawQueue::add(Requester requester, Order order, Time now) {
 }
 
 void DrawQueue::enqueue(Requester requester, Order order, Time now) {
+  if (order.reads_ahead) return fetcher_.read_ahead(requester, std::move(order), now);
   for (Task& task : order.tasks) insert(requester, order, std::move(task), now);
 }
 
@@ -335,7 +336,7 @@ std::pair<std::shared_ptr<Job>, Fetch*> DrawQueue::next_fetch() {
     }
     bytes_ahead += entry.bytes_read;
   }
-  if (!entries_.empty()) return {};
+  if (auto ahead = fetcher_.next_ahead(); ahead.first || !entries_.empty()) return ahead;
   const std::shared_ptr<Job> wish = fetcher_.next_wish();
   if (!wish || !fetcher_.can_start(wish->fetches.front())) return {};
   return {wish, &wish->fetches.front()};

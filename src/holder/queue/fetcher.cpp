@@ -6,7 +6,7 @@
 namespace dlvr {
 namespace {
 
-constexpr double kStepSeconds = 0.025, kLeastStepBytes = 512 << 10, kMostStepBytes = 16 << 20;
+constexpr double kStepSeconds = 0.025, kLeastStepBytes = 64 << 10, kMostStepBytes = 16 << 20;
 
 // How much each of the measurements remembers.
 constexpr double kUsualBytes = 3e8, kKeptPerFetch = 0.97;
@@ -17,7 +17,7 @@ constexpr double kGuessedShareRead = 0.3;
 // A call to the system takes as much of the processor as this many bytes. Tiny reads would otherwise seem slow.
 constexpr double kBytesPerCall = 64 << 10;
 
-constexpr size_t kMostUsedWishes = 32;
+constexpr size_t kMostUsedWishes = 32, kMostJobsAhead = 1024;
 
 int class_of(const Fetch& fetch) { return read_class(fetch.key.region, fetch.key.level); }
 
@@ -98,6 +98,33 @@ std::shared_ptr<Job> Fetcher::next_wish() {
   return wished_;
 }
 
+void Fetcher::read_ahead(Requester requester, Order order, Time now) {
+  std::erase_if(ahead_,
+                [&](const Ahead& old) { return old.job->requester == requester && old.job->frame == order.frame; });
+  for (Task& task : order.tasks) {
+    if (ahead_.size() == kMostJobsAhead) return;
+    const Time until = now + task.time_left;
+    ahead_.push_back({std::make_shared<Job>(requester, order.frame, order.subject, std::move(task)), until});
+  }
+}
+
+// Only the first job holds bricks, and the cache alone keeps them afterwards.
+std::pair<std::shared_ptr<Job>, Fetch*> Fetcher::next_ahead() {
+  for (; !ahead_.empty() && running_.empty(); ahead_.pop_front()) {
+    const std::shared_ptr<Job>& job = ahead_.front().job;
+    if (job->fetches.empty()) provide_for(*job);
+    for (Fetch& fetch : job->fetches) {
+      if (can_start(fetch)) return {job, &fetch};
+    }
+  }
+  return {};
+}
+
+void Fetcher::note_time(Time now) {
+  disk_.note_time(now);
+  std::erase_if(ahead_, [now](const Ahead& ahead) { return now > ahead.until; });
+}
+
 double Fetcher::bytes_left(const Fetch& fetch) const {
   if (fetch.state.bytes_left) return *fetch.state.bytes_left;
   const Tally& unknown = tallies_[class_of(fetch)].unknown;
@@ -131,6 +158,10 @@ void Fetcher::finish(const ReadStep& step, double speed, Time now) {
     fetch.bytes_read += step.bytes;
     if (fetch.state.is_loaded() && !step.job->is_wish) tally(fetch);
     if (speed > 0) cache_.set_decoding_cost(decoding_.per_byte() / speed / seconds_per_byte(speed));
+  }
+  if (!ahead_.empty() && step.job == ahead_.front().job) {
+    totals_.bytes_ahead += step.bytes;
+    if (step.failure) ahead_.pop_front();
   }
   if ((step.failure || fetch.state.is_loaded()) && step.job == wished_) wished_.reset();
 }

@@ -28,6 +28,7 @@ using LookUp = std::function<FetchState(const Job&, Fetch&)>;
 
 // Since the start.
 struct FetchTotals {
+  uint64_t bytes_ahead = 0;       // Read for orders that read ahead.
   uint64_t hits = 0, misses = 0;  // Bricks that tasks found in memory, and those that took the disk.
 };
 
@@ -46,11 +47,16 @@ class Fetcher {
   // The first of those that is still worth reading, or null.
   std::shared_ptr<Job> next_wish();
 
+  // See Order::reads_ahead.
+  void read_ahead(Requester requester, Order order, Time now);
+  // The first fetch of those orders that is still to be read, or nothing.
+  std::pair<std::shared_ptr<Job>, Fetch*> next_ahead();
+
   bool can_start(const Fetch& fetch) const { return !fetch.state.is_loaded() && !running_.contains(fetch.key); }
   // `speed` is the processor's, in effort a second.
   ReadStep start(std::shared_ptr<Job> job, Fetch& fetch, double speed);
   void finish(const ReadStep& step, double speed, Time now);
-  void note_time(Time now) { disk_.note_time(now); }
+  void note_time(Time now);
   // Making bricks of so many bytes ready to be drawn took this effort. Threads that share a task tell its bytes once.
   void decoded(double bytes, double effort);
 
@@ -86,6 +92,11 @@ class Fetcher {
     bool decodes = false;
   };
 
+  struct Ahead {
+    std::shared_ptr<Job> job;
+    Time until;
+  };
+
   void wish_to_keep(const Geometry& geometry, const BrickKey& key);
   void begin(const Wish& wish);
   double bytes_left(const Fetch& fetch) const;
@@ -96,6 +107,7 @@ class Fetcher {
   std::set<BrickKey> running_;
   std::deque<Wish> wishes_, used_;  // The next first.
   std::shared_ptr<Job> wished_;
+  std::deque<Ahead> ahead_;
   DiskMeter disk_;
   BrickKey last_read_;
   EffortSums reading_{4e6, 0.3 * 4e6}, decoding_{4e6, 0.3 * 4e6};

@@ -33,7 +33,17 @@ class ReadingTest : public testing::Test {
                     .stripes = 1,
                     .end_stripe = 1,
                     .effort = 1000};
-    queue.add(requester, {1, subject, {task}}, now);
+    queue.add(requester, {1, subject, {task}, reads_ahead}, now);
+  }
+
+  void read_ahead(int brick) {
+    reads_ahead = true;
+    add(0, brick, 5s);
+    reads_ahead = false;
+  }
+
+  bool has(int brick) const {
+    return brick_cache.find(brick_around({}, kGeometry, place(brick), 0, 0), BrickForm::coded).has_value();
   }
 
   void read_step() {
@@ -80,6 +90,7 @@ class ReadingTest : public testing::Test {
   DrawQueue queue{1, brick_cache};
   std::map<BrickKey, size_t> held;
   Requester requester = 1;
+  bool reads_ahead = false;
   Time now{1h};
   double bytes_read = 0, brick_seconds = 0.5;
 };
@@ -217,6 +228,40 @@ TEST_F(ReadingTest, ReportsWhatBricksHaveReallyCost) {
   EXPECT_NEAR(costs.cold[0].disk_s * kFloatBytes, brick_seconds, 0.03);
   EXPECT_EQ(costs.cold[0].misses, 1);
   EXPECT_THAT(costs.warm[0], testing::FieldsAre(0, testing::_, 0));
+}
+
+TEST_F(ReadingTest, ReadingAheadGivesWayToTasksAndIsNeitherBacklogNorAnswered) {
+  warm_up();
+  read_ahead(1);
+  read_step();
+  EXPECT_EQ(queue.load().read_backlog_s.back(), 0);
+  add(7, 2, 60s, Priority::background);
+  while (!queue.has_work()) read_step();
+  EXPECT_FALSE(has(1));
+  work_until_idle();
+  EXPECT_TRUE(has(1));
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(7));
+}
+
+TEST_F(ReadingTest, ReadingAheadEndsWithANewerOrderOrItsTime) {
+  read_ahead(1);
+  read_ahead(2);
+  read_all();
+  read_ahead(3);
+  queue.decline_late(now + 6s);
+  read_all();
+  EXPECT_THAT((std::array{has(1), has(2), has(3)}), ElementsAre(false, true, false));
+}
+
+TEST_F(ReadingTest, ADiskShowsAtOnceBehindManyReadsFromTheSystemsCache) {
+  brick_seconds = 0.001;
+  for (int brick = 1; brick < 20; ++brick) add(brick, brick);
+  work_until_idle();
+  brick_seconds = 0.5;
+  add(21, 21);
+  add(22, 22);
+  read_step();
+  EXPECT_GT(queue.load().read_backlog_s.back(), 0.2);
 }
 
 TEST_F(ReadingTest, WishesComeAfterTasksAndFillAtMostAboutHalfOfTheBrickCache) {

@@ -14,6 +14,9 @@ namespace {
   asio::thread_pool workers(std::clamp(usable_cores(), 2u, 16u));
   FrameService frames(node);
   Keeper keeper(node, workers, [&frames] { return frames.link_bytes_per_s(); });
+  frames.find_timesteps_with([&keeper](std::string dataset, uint32_t timestep) {
+    return keeper.ready_timestep(std::move(dataset), timestep);
+  });
   const ApiServer api(node, workers, keeper, frames);
   node.run();
 }
