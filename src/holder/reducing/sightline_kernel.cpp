@@ -37,8 +37,8 @@ class FaceCrossings {
         stride_(std::array{1, to.tile.size(0), to.tile.size(0) * to.tile.size(1)}[axis]) {}
 
   // Narrows the rays' stretches to what lies between the outer faces.
-  HWY_INLINE void aim(ByRay rows, ByRay columns, ByRay& from, ByRay& until) {
-    place_ = all(start_) + rows * all(upward_) + columns * all(across_);
+  HWY_INLINE void aim(int row, ByRay columns, ByRay& from, ByRay& until) {
+    place_ = all(start_ + row * upward_) + columns * all(across_);
     if (along_ == 0) {
       until = hn::IfThenElse(hn::And(place_ >= all(low_), place_ < all(high_)), until, all(-HUGE_VAL));
       return;
@@ -68,96 +68,47 @@ class FaceCrossings {
   const double start_, across_, upward_, along_, per_voxel_, low_, high_, first_, stride_;
 };
 
-// The pixels of some rays. Lanes past the count hold any others.
-struct RayPacket {
-  std::array<double, kRayLanes> columns{}, rows{};
-  int count = 0;
-};
-
-struct TileCrossings {
-  // Gives where the rays enter the tile, and where they leave it.
-  HWY_INLINE std::array<ByRay, 2> aim(ByRay rows, ByRay columns, int count) {
-    ByRay from = all(-reach), until = hn::IfThenElse(hn::FirstN(kRays, count), all(reach), from);
-    x.aim(rows, columns, from, until);
-    y.aim(rows, columns, from, until);
-    z.aim(rows, columns, from, until);
-    return {from, until};
-  }
-
-  FaceCrossings x, y, z;
-  double reach, shortest;
-};
-
-template <wire::Columns::Of kOf, bool kWeighted>
-HWY_NOINLINE void follow_packet(TileCrossings tile, const RayPacket& packet, const ColumnPatch::Addition& to) {
-  const hn::Rebind<float, decltype(kRays)> floats;
-  const hn::Rebind<int32_t, decltype(kRays)> ints;
-  const ByRay rows = hn::LoadU(kRays, packet.rows.data()), columns = hn::LoadU(kRays, packet.columns.data());
-  const ByRay shortest = all(tile.shortest), sign = all(to.sign);
-  const auto last_voxel = hn::Set(ints, static_cast<int32_t>(to.tile.count()) - 1);
-  auto [from, until] = tile.aim(rows, columns, packet.count);
-  ByRay offset = tile.x.enter(from) + tile.y.enter(from) + tile.z.enter(from);
-  ByRay total = all(kOf == wire::Columns::MAX ? -HUGE_VAL : 0), weights = all(0);
-  do {
-    const auto voxel = hn::Min(hn::Max(hn::DemoteTo(ints, offset), hn::Zero(ints)), last_voxel);
-    const ByRay value = hn::PromoteTo(kRays, hn::GatherIndex(floats, to.values, voxel));
-    const ByRay reached = hn::Min(hn::Min(tile.x.next, tile.y.next), tile.z.next);
-    ByRay weight = hn::Min(reached, until) - from;
-    const auto counts = hn::And(weight > shortest, hn::Abs(value) <= all(FLT_MAX));
-    if constexpr (kWeighted) weight *= hn::PromoteTo(kRays, hn::GatherIndex(floats, to.weights, voxel));
-    if constexpr (kOf == wire::Columns::MEAN) weights = hn::IfThenElse(counts, weights + weight, weights);
-    total = hn::IfThenElse(counts, kOf == wire::Columns::MAX ? hn::Max(total, value * sign) : total + value * weight,
-                           total);
-    from = hn::Max(from, reached);
-    offset += tile.x.pass(reached) + tile.y.pass(reached) + tile.z.pass(reached);
-  } while (!hn::AllFalse(kRays, from < until));
-
-  std::array<double, kRayLanes> pixels{}, totals{}, total_weights{};
-  hn::StoreU((rows - all(to.face.low[1])) * all(to.face.size(0)) + columns - all(to.face.low[0]), kRays, pixels.data());
-  hn::StoreU(total, kRays, totals.data());
-  hn::StoreU(weights, kRays, total_weights.data());
-  for (int lane = 0; lane < packet.count; ++lane) {
-    const auto pixel = static_cast<int64_t>(pixels[lane]);
-    to.totals[pixel] =
-        kOf == wire::Columns::MAX ? std::max(to.totals[pixel], totals[lane]) : to.totals[pixel] + totals[lane];
-    if constexpr (kOf == wire::Columns::MEAN) to.total_weights[pixel] += total_weights[lane];
-  }
-}
-
-// A packet takes as long as its longest ray, and neighbours differ much in so small a tile. So rays go by their
-// lengths.
 template <wire::Columns::Of kOf, bool kWeighted>
 void follow_rays(const Sightlines& rays, const ColumnPatch::Addition& to) {
-  constexpr int kClasses = 16, kVoxelsPerClass = 3;
+  const hn::Rebind<float, decltype(kRays)> floats;
+  const hn::Rebind<int32_t, decltype(kRays)> ints;
   const IndexBox pixels = rays.pixels_meeting(to.part);
   const double speed = std::abs(rays.along[0]) + std::abs(rays.along[1]) + std::abs(rays.along[2]);
-  TileCrossings tile{
-      {rays, to, 0}, {rays, to, 1}, {rays, to, 2}, rays.reach, speed > 0 ? Sightlines::kGrazing / speed : 0};
-  std::array<RayPacket, kClasses> packets;
-  const auto add = [&](RayPacket& packet, double column, double row) HWY_ATTR {
-    packet.columns[packet.count] = column;
-    packet.rows[packet.count] = row;
-    if (++packet.count < kRayLanes) return;
-    follow_packet<kOf, kWeighted>(tile, packet, to);
-    packet.count = 0;
-  };
+  const ByRay shortest = all(speed > 0 ? Sightlines::kGrazing / speed : 0), sign = all(to.sign);
+  const auto last_voxel = hn::Set(ints, static_cast<int32_t>(to.tile.count()) - 1);
+  FaceCrossings x(rays, to, 0), y(rays, to, 1), z(rays, to, 2);
   for (int row = pixels.low[1]; row < pixels.high[1]; ++row) {
-    for (int column = pixels.low[0]; column < pixels.high[0]; column += kRayLanes) {
-      const int count = std::min(pixels.high[0] - column, kRayLanes);
-      const auto [from, until] = tile.aim(all(row), hn::Iota(kRays, 0) + all(column), count);
-      const ByRay length = hn::Min((until - from) * all(speed / kVoxelsPerClass), all(kClasses - 1));
-      std::array<double, kRayLanes> classes{};
-      hn::StoreU(hn::IfThenElse(from < until, length, all(-1)), kRays, classes.data());
-      for (int lane = 0; lane < count; ++lane) {
-        if (classes[lane] >= 0) add(packets[static_cast<int>(classes[lane])], column + lane, row);
+    for (int column = pixels.low[0]; column < pixels.high[0];) {
+      const ByRay columns = hn::Iota(kRays, 0) + all(column);
+      ByRay from = all(-rays.reach), until = hn::IfThenElse(columns < all(pixels.high[0]), all(rays.reach), from);
+      x.aim(row, columns, from, until);
+      y.aim(row, columns, from, until);
+      z.aim(row, columns, from, until);
+      if (const auto first = static_cast<int>(hn::FindFirstTrue(kRays, from < until)); first != 0) {
+        column += first < 0 ? kRayLanes : first;
+        continue;
       }
+      const int64_t pixel = to.face.offset({column, row, 0});
+      ByRay offset = x.enter(from) + y.enter(from) + z.enter(from), total = hn::LoadU(kRays, to.totals + pixel);
+      ByRay weights = kOf == wire::Columns::MEAN ? hn::LoadU(kRays, to.total_weights + pixel) : sign;
+      do {
+        const auto voxel = hn::Min(hn::Max(hn::DemoteTo(ints, offset), hn::Zero(ints)), last_voxel);
+        const ByRay value = hn::PromoteTo(kRays, hn::GatherIndex(floats, to.values, voxel));
+        const ByRay reached = hn::Min(hn::Min(x.next, y.next), z.next);
+        ByRay weight = hn::Min(reached, until) - from;
+        const auto counts = hn::And(weight > shortest, hn::Abs(value) <= all(FLT_MAX));
+        if constexpr (kWeighted) weight *= hn::PromoteTo(kRays, hn::GatherIndex(floats, to.weights, voxel));
+        if constexpr (kOf == wire::Columns::MEAN) weights = hn::IfThenElse(counts, weights + weight, weights);
+        total = hn::IfThenElse(
+            counts, kOf == wire::Columns::MAX ? hn::Max(total, value * sign) : total + value * weight, total);
+        from = hn::Max(from, reached);
+        offset += x.pass(reached) + y.pass(reached) + z.pass(reached);
+      } while (!hn::AllFalse(kRays, from < until));
+      hn::StoreU(total, kRays, to.totals + pixel);
+      if constexpr (kOf == wire::Columns::MEAN) hn::StoreU(weights, kRays, to.total_weights + pixel);
+      column += kRayLanes;
     }
   }
-  RayPacket rest;
-  for (const RayPacket& packet : packets) {
-    for (int lane = 0; lane < packet.count; ++lane) add(rest, packet.columns[lane], packet.rows[lane]);
-  }
-  if (rest.count > 0) follow_packet<kOf, kWeighted>(tile, rest, to);
 }
 
 template <bool kWeighted>
