@@ -283,6 +283,10 @@ def test_the_example_notebook_runs(cluster: Cluster, tmp_path: Path) -> None:
         [sys.executable, "-c", script], cwd=tmp_path, env=os.environ | access | {"MPLBACKEND": "agg"}, check=True
     )
     assert Image.open(tmp_path / "sweep.gif").n_frames == 5
+    time_ms, shock_km = np.loadtxt(tmp_path / "shock.txt").T
+    np.testing.assert_allclose(shock_km, 6 * time_ms, atol=30)
+    mass = dlvr.Client.local(cluster.dir).statistics("blast-density", timestep=4).integral
+    assert np.load(tmp_path / "column_g_per_cm2.npy").mean() * 4800**2 == pytest.approx(1e5 * mass, rel=0.01)
     picture, plane = dlvr.load_manifests(tmp_path / "figure.pdf")
     assert (set(picture["blocks"]["level"]), plane["slice"]["name"]) == ({0}, "blast-temperature")
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -15,11 +16,13 @@ from ..grid import Axis
 from ..metadata import Described
 from ..series import require_numbered_in_order
 from ..volume import Volume, as_numpy
+from .reopening import FileArray
 
 # A row for each part, and a column for each of the arrays' axes.
 Table = npt.NDArray[np.int64]
 
 _TOLERANCE = 0.05  # Of a cell. A small part's step is known less well than its place.
+_SMALL_PART_BYTES, _SMALL_PARTS_KEPT = 2 << 20, 128
 _HOW_TO_PLACE = (
     "Give --ranks NX,NY,NZ if they are listed with x fastest, or --offsets NAME for the attribute that has each one's "
     "first cell. In Python, those are ranks= and offsets=."
@@ -42,6 +45,17 @@ class Layout:
             raise BadVolume("the number of ghost cells cannot be negative")
 
 
+@functools.lru_cache(_SMALL_PARTS_KEPT)
+def _whole(array: FileArray) -> Any:
+    return as_numpy(array[tuple(slice(0, size) for size in array.shape)]).copy()
+
+
+def _read(array: Any, key: Any) -> Any:
+    """Many boxes meet each part, and a small file takes longer to open than to read."""
+    is_small = math.prod(array.shape) * np.dtype(array.dtype).itemsize <= _SMALL_PART_BYTES
+    return _whole(array)[key] if is_small and isinstance(array, FileArray) else as_numpy(array[key])
+
+
 class _Mosaic:
     """Parts may overlap where they agree, as those that share their outer points do."""
 
@@ -53,7 +67,7 @@ class _Mosaic:
         values = np.ma.zeros([cut.stop - cut.start for cut in key if isinstance(cut, slice)], self.dtype)
         is_filled, decode = np.zeros(values.shape, bool), self._parts[0].source.encoding.decode
         for part, own, place in self._meeting(key):
-            stored = as_numpy(part.source.array[own])
+            stored = _read(part.source.array, own)
             if (again := is_filled[place]).any() and not np.array_equal(
                 decode(stored[again]), decode(values[place][again]), equal_nan=True
             ):

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -22,6 +22,7 @@ class SphericalGrids:
         self._dataset, self._cubes, self._parameters, self._allow_gaps = dataset, cubes, parameters, allow_gaps
         self._axes = [dataset.coordinates.axis_id[name] for name in ("r", "theta", "phi")]
         self._grids = sorted(dataset.index.grids, key=lambda grid: grid.Level)
+        self._edges = np.array([[grid.LeftEdge.d, grid.RightEdge.d] for grid in self._grids])[..., self._axes]
         self.shape = cubes.shape
         (self.field,) = dataset.all_data()._determine_fields(field)
         if (first := self._values_in(self._grids[0])).shape != tuple(self._grids[0].ActiveDimensions):
@@ -36,8 +37,7 @@ class SphericalGrids:
         # A pole or a seam may lie just beyond the domain's rounded edges.
         slack = np.array([0, 1e-6, 1e-6])[:, None]
         inside = np.flatnonzero(np.all((places >= start[:, None] - slack) & (places < end[:, None] + slack), axis=0))
-        inside = inside[np.argsort(places[0, inside])]
-        values, is_filled = self._at(np.clip(places[:, inside], start[:, None] + slack, end[:, None] - slack))
+        values, is_filled = self._at(np.clip(places.take(inside, 1), start[:, None] + slack, end[:, None] - slack))
         if not (self._allow_gaps or is_filled.all()):
             raise BadVolume("yt's cells do not fill the domain. If that is meant, give allow_gaps=True to from_yt.")
         voxels = np.full(r.shape, np.nan)
@@ -45,18 +45,30 @@ class SphericalGrids:
         return voxels
 
     def _at(self, places: Floats) -> tuple[Floats, Any]:
-        """`places` has a row for each of r, which rises, theta and phi."""
+        """`places` has a row for each of r, theta and phi."""
         values, is_filled = np.full(places.shape[1], np.nan), np.zeros(places.shape[1], bool)
-        for grid in self._grids:
-            low, high = grid.LeftEdge.d[self._axes], grid.RightEdge.d[self._axes]
-            high += 1e-12 * abs(high)  # Neighbours' edges may differ by rounding.
-            first, stop = np.searchsorted(places[0], [low[0], high[0]])
-            angles = places[1:, first:stop]
-            held = first + np.flatnonzero(np.all((angles >= low[1:, None]) & (angles < high[1:, None]), axis=0))
-            if len(held):
-                cells = (self._cells_of(grid, axis, places[self._axes.index(axis), held]) for axis in range(3))
-                values[held], is_filled[held] = self._values_in(grid).to_value(self.units)[tuple(cells)], True
+        for grid, held in self._holding(places, np.arange(places.shape[1]), np.arange(len(self._grids))):
+            cells = (self._cells_of(grid, axis, places[self._axes.index(axis)][held]) for axis in range(3))
+            values[held], is_filled[held] = self._values_in(grid).to_value(self.units)[tuple(cells)], True
         return values, is_filled
+
+    def _holding(self, places: Floats, chosen: Any, grids: Any) -> Iterator[tuple[Any, Any]]:
+        """Which of the chosen places each of these grids holds, a coarser one first. It halves both while it can."""
+        lows, highs = self._edges[grids].transpose(1, 2, 0)
+        for axis in range(3) if len(chosen) else ():
+            cut = np.sort(lows[axis])[len(grids) // 2]
+            below, above = lows[axis] < cut, highs[axis] > cut
+            if not (below.all() or above.all()):
+                is_below = places[axis][chosen] < cut
+                yield from self._holding(places, chosen[is_below], grids[below])
+                yield from self._holding(places, chosen[~is_below], grids[above])
+                return
+        own = places.take(chosen, 1)
+        for number in grids if len(chosen) else ():
+            low, high = self._edges[number, :, :, None]
+            # Neighbours' edges may differ by rounding.
+            if len(held := chosen[np.all((own >= low) & (own < high + 1e-12 * abs(high)), axis=0)]):
+                yield self._grids[number], held
 
     @staticmethod
     def _cells_of(grid: Any, axis: int, places: Floats) -> Any:
