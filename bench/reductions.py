@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import contextlib
 import os
-import statistics
 import sys
 import threading
 import time
@@ -22,7 +21,7 @@ import yt
 import dlvr
 from harness import Cluster, temporary_cluster
 
-ROUNDS, FRAMES = 3, 30
+ROUNDS, FRAMES = 3, 8
 DENSITY, HEAT, RADIUS = ("stream", "density"), ("stream", "heat"), ("index", "radius")
 
 Call = Callable[[], Any]
@@ -95,7 +94,7 @@ def compare(client: dlvr.Client, side: int) -> None:
 
 
 def frames_beside(cluster: Cluster, name: str) -> None:
-    """Alternately alone, and beside a series that never ends."""
+    """The same few views in turn alone, and beside a series that never ends."""
 
     def reduce_until(stop: threading.Event) -> None:
         def progress(_: float) -> None:
@@ -103,24 +102,30 @@ def frames_beside(cluster: Cluster, name: str) -> None:
                 raise InterruptedError
 
         with contextlib.suppress(dlvr.DlvrError), dlvr.Client.local(cluster.dir) as other:
-            other.profile(name, timesteps=[0] * 50_000, progress=progress)
+            other.profile(name, timesteps=[0] * 2000, progress=progress)
 
     def draw(client: dlvr.Client, angle: float) -> tuple[float, float]:
         start = time.perf_counter()
         frame = client.render(name, camera={"azimuth_deg": angle}, limit_ms=500, width=768)
         return 1000 * (time.perf_counter() - start), np.mean(frame.manifest["blocks"]["level"])
 
+    def spell(client: dlvr.Client, first_angle: float, is_beside: bool) -> list[tuple[float, float]]:
+        stop = threading.Event()
+        series = threading.Thread(target=reduce_until if is_beside else bool, args=(stop,))
+        series.start()
+        found = [draw(client, first_angle + 9 * n + is_beside / 100) for n in range(FRAMES)]
+        stop.set()
+        series.join()
+        return found
+
     with dlvr.Client.local(cluster.dir) as client:
-        for is_beside in (False, *(False, True) * 3):
-            stop = threading.Event()
-            series = threading.Thread(target=reduce_until if is_beside else bool, args=(stop,))
-            series.start()
-            times, levels = zip(*(draw(client, 9 * n) for n in range(FRAMES)), strict=True)
-            stop.set()
-            series.join()
+        spell(client, 0.5, False)
+        for run in range(ROUNDS):
+            spells = np.array([[spell(client, 90 * n + run, beside) for beside in (False, True)] for n in range(4)])
+            times, levels = np.median(spells[..., 0], axis=(0, 2)), spells[..., 1].mean(axis=(0, 2))
             print(
-                f"frames {'beside a reduction' if is_beside else 'alone'}: median {statistics.median(times):.0f} ms, "
-                f"slowest {max(times):.0f} ms, mean level {statistics.mean(levels):.2f}",
+                f"frames alone and beside a reduction: median {times[0]:.0f} and {times[1]:.0f} ms "
+                f"({times[1] / times[0] - 1:+.0%}), mean level {levels[0]:.2f} and {levels[1]:.2f}",
                 flush=True,
             )
 

@@ -3,6 +3,7 @@
 import http.client
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -75,6 +76,17 @@ def test_the_bits_are_the_same_whichever_holders_are_killed_paused_or_slow(clust
         holder.kill()
     pause_together(groups[1])
     assert answers(client) == sound
+
+
+def test_frames_that_never_pause_let_reductions_end(cluster):
+    client = dlvr.Client.local(cluster.dir)
+    sound = client.statistics("first").answer
+    client.render("second", width=64, full_detail=True)
+    with ThreadPoolExecutor() as threads:
+        series = threads.submit(client.statistics, "first", timesteps=[0] * 10)
+        while not series.done():
+            client.render("second", width=64, full_detail=True, camera={"azimuth_deg": RANDOM.uniform(0, 360)})
+    assert series.result().mean.tolist() == [sound["mean"]] * 10
 
 
 def test_holders_and_a_gateway_may_fail_in_the_middle(cluster):

@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-import functools
 import math
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -45,15 +45,19 @@ class Layout:
             raise BadVolume("the number of ghost cells cannot be negative")
 
 
-@functools.lru_cache(_SMALL_PARTS_KEPT)
-def _whole(array: FileArray) -> Any:
-    return as_numpy(array[tuple(slice(0, size) for size in array.shape)]).copy()
+_kept: weakref.WeakKeyDictionary[FileArray, Any] = weakref.WeakKeyDictionary()  # The oldest first.
 
 
 def _read(array: Any, key: Any) -> Any:
     """Many boxes meet each part, and a small file takes longer to open than to read."""
     is_small = math.prod(array.shape) * np.dtype(array.dtype).itemsize <= _SMALL_PART_BYTES
-    return _whole(array)[key] if is_small and isinstance(array, FileArray) else as_numpy(array[key])
+    if not (is_small and isinstance(array, FileArray)):
+        return as_numpy(array[key])
+    if (whole := _kept.get(array)) is None:
+        whole = _kept[array] = as_numpy(array[tuple(slice(0, size) for size in array.shape)]).copy()
+        for old in filter(None, (each() for each in _kept.keyrefs()[:-_SMALL_PARTS_KEPT])):
+            _kept.pop(old, None)
+    return whole[key]
 
 
 class _Mosaic:

@@ -53,11 +53,15 @@ wire::Regions to_message(std::span<const RegionKey> added, std::span<const Regio
 DrawService::DrawService(Node& node, Store& store)
     : node_(node),
       store_(store),
+      shared_cores_(node.config().pid_file),
       answers_bell_(node.loop(), eventfd(0, EFD_CLOEXEC)),
       brick_cache_(node.config().holder.cache_mb << 20),
       throttle_(node.config().injected.slowdown, node.fault_slowdown()),
       draw_threads_(usable_cores(), node.config().holder.yields, brick_cache_, bricks_, throttle_,
-                    [this] { send_answers_soon(); }),
+                    [this] {
+                      shared_cores_.note_drawing(Clock::now());
+                      send_answers_soon();
+                    }),
       uplink_(node.endpoint(), draw_threads_) {
   if (const int64_t most_mb = node.config().holder.drawing_mb; most_mb > 0)
     draw_threads_.with_queue([=](DrawQueue& queue) { queue.limit_drawing_bytes(most_mb << 20); });
@@ -157,6 +161,7 @@ void DrawService::welcome(const ConnectionPtr& connection) {
 void DrawService::take_order(const ConnectionPtr& from, const wire::Order& message) {
   const auto gateway = gateways_.find(requester_of(from));
   if (gateway == gateways_.end()) return;
+  shared_cores_.note_drawing(Clock::now());
   Order order = gateway->second.decoder.decode(message);
   if (spdlog::should_log(spdlog::level::debug)) log_tasks(from->peer().name, order, load());
   uplink_.make_way();

@@ -6,6 +6,7 @@
 
 #include "common/node/node.h"
 #include "common/protocol/report_wire.h"
+#include "holder/drawing/shared_cores.h"
 #include "holder/drawing/uplink_watch.h"
 #include "holder/lending/borrower.h"
 #include "holder/lending/own_tiles.h"
@@ -21,6 +22,7 @@ class DrawService {
 
   // See DrawThreads::give_way.
   void give_way() { draw_threads_.give_way(); }
+  SharedCores& shared_cores() { return shared_cores_; }
   double cores() { return draw_threads_.cores(); }
   HolderLoad load();
 
@@ -59,6 +61,7 @@ class DrawService {
 
   Node& node_;
   Store& store_;
+  SharedCores shared_cores_;
   std::map<Requester, Gateway> gateways_;
   LoadNews news_;
   bool review_due_ = false;

@@ -29,7 +29,11 @@ void keep_freed_memory() {
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { tenancy.start_again(); });
   DeriveService deriving(node, store, [&] { drawing.give_way(); });
-  ReduceService reducing(node, store, [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
+  const auto after_all_frames = [&] {
+    drawing.shared_cores().give_way();
+    drawing.give_way();
+  };
+  ReduceService reducing(node, store, after_all_frames, [&] { return drawing.cores(); });
   Joiner joiner(node, [&] { return drawing.load().usual_speed; });
   take_short_turns();
   node.run();
