@@ -11,7 +11,19 @@ from pathlib import Path
 
 SRC = Path(__file__).parents[1] / "src"
 FOLDERS = {path.name: path for path in sorted(SRC.glob("*/*"))}
-CLOCKLESS = {"view", "volume", "render", "composite", "score", "placement", "plan", "queue", "schedule", "sim"}
+CLOCKLESS = {
+    "view",
+    "volume",
+    "render",
+    "composite",
+    "score",
+    "placement",
+    "plan",
+    "queue",
+    "schedule",
+    "sharing",
+    "sim",
+}
 TYPE_DEFINITION = re.compile(
     r"^(?:struct|class|enum class) (?:alignas\(\d+\) )?(\w+)(?: final)?(?: : [^{;]+)? \{", re.M
 )

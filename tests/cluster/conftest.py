@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from browser import Browser
-from harness import Cluster, Node, StartCluster, wait_for
+from harness import NO_SHARING, Cluster, Node, StartCluster, wait_for
 
 BLOCK_PORTS = 32  # As in src/tools/launch/ports.cpp.
 BUG = re.compile(
@@ -43,7 +43,7 @@ def _clusters(folders: pytest.TempPathFactory) -> Iterator[StartCluster]:
     def start(*options: object, holders: int = 6, gateways: int = 1, groups: int = 3) -> Cluster:
         cluster = Cluster(folders.mktemp("cluster"))
         started.append(cluster)
-        cluster.up("--holders", holders, "--gateways", gateways, "--groups", groups, "--faults", *options)
+        cluster.up("--holders", holders, "--gateways", gateways, "--groups", groups, "--faults", *NO_SHARING, *options)
         claims.extend(_claim_ports(cluster))
         return cluster
 

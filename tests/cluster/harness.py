@@ -25,6 +25,8 @@ Json = dict[str, Any]
 T = TypeVar("T")
 
 DLVR = Path(os.environ.get("DLVR", Path(__file__).parents[2] / "build/bin/dlvr")).absolute()
+# Most tests ask for one view again and again, to see a fault or to make load. A later --set takes this back.
+NO_SHARING = "--set", "gateway.recent_frames_mb=0"
 
 
 def dlvr(*arguments: object, check: bool = True, timeout_s: float = 600) -> subprocess.CompletedProcess[str]:
@@ -272,7 +274,7 @@ def temporary_cluster(*options: object) -> Iterator[Cluster]:
     """For scripts. Tests have the fixtures of conftest.py, which keep the logs."""
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(Path(folder))
-        cluster.up(*options)
+        cluster.up(*NO_SHARING, *options)
         try:
             yield cluster
         finally:

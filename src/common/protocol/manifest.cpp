@@ -117,25 +117,39 @@ std::string inflate_manifest(std::string_view compressed) {
 
 std::string_view json_start(bool final) { return final ? R"({"final":true,)" : R"({"final":false,)"; }
 
-std::string json_after_start(const Manifest& manifest) {
-  std::string text = R"("request":)" + dump(to_json(manifest.request));
-  text.reserve(text.size() + 20 * manifest.ids.size());
-  if (!manifest.request.shorthand.empty()) text += R"(,"shorthand":)" + manifest.request.shorthand;
-  if (!manifest.request.data.empty()) text += R"(,"data":)" + dump(manifest.request.data);
-  if (!manifest.request.dataset_id.empty()) text += R"(,"dataset_id":)" + dump(manifest.request.dataset_id);
-  if (manifest.seq) text += R"(,"seq":)" + std::to_string(*manifest.seq);
-  text += fmt::format(R"(,"rays":[{},{}])", manifest.rays().width, manifest.rays().height);
+std::string json_of_request(const FrameRequest& request, std::optional<int64_t> seq) {
+  std::string text = R"("request":)" + dump(to_json(request));
+  if (!request.shorthand.empty()) text += R"(,"shorthand":)" + request.shorthand;
+  if (!request.data.empty()) text += R"(,"data":)" + dump(request.data);
+  if (!request.dataset_id.empty()) text += R"(,"dataset_id":)" + dump(request.dataset_id);
+  if (seq) text += R"(,"seq":)" + std::to_string(*seq);
+  return text;
+}
+
+std::string json_of_picture(const Manifest& manifest) {
+  std::string text = fmt::format(R"("rays":[{},{}])", manifest.rays().width, manifest.rays().height);
+  text.reserve(20 * manifest.ids.size());
   if (const auto& by = manifest.limited_by) text += R"(,"limited_by":)" + dump(Json{{"cause", by->cause}});
   append_list(text += R"(,"blocks":{"id":)", manifest.ids, IntegerPrinter());
   append_list(text += R"(,"score":)", manifest.scores, ScorePrinter());
   append_list(text += R"(,"level":)", manifest.levels, IntegerPrinter());
-  text += R"(},"events":[)";
-  for (const Event& event : manifest.events) {
+  text += '}';
+  return text;
+}
+
+std::string json_of_events(const std::vector<Event>& events) {
+  std::string text = R"("events":[)";
+  for (const Event& event : events) {
     if (text.back() != '[') text += ',';
     append_event(text, event);
   }
-  text += "]}";
+  text += ']';
   return text;
+}
+
+std::string json_after_start(const Manifest& manifest) {
+  return json_of_request(manifest.request, manifest.seq) + ',' + json_of_picture(manifest) + ',' +
+         json_of_events(manifest.events) + '}';
 }
 
 Manifest manifest_from_json(const Json& json) {

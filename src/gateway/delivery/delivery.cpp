@@ -43,6 +43,24 @@ void Delivery::release(FrameId id) {
   frames_.erase(id);
 }
 
+void Delivery::move(FrameId id, StreamId stream, FrameId copy_id) {
+  Frame& frame = frames_.at(id);
+  Frame& copy = frames_.emplace(copy_id, frame).first->second;
+  copy.ticket.frame = streams_.at(copy.stream).newest = copy_id;
+  copy.part_bytes = 0;
+  outlet_.reserve(copy.ticket, slot_for(copy, copy.bytes));
+  frame.stream = stream;
+  frame.has_seq = frame.shows = false;
+  streams_.at(stream).newest = id;
+}
+
+void Delivery::set_due(FrameId id, Time due) {
+  Frame& frame = frames_.at(id);
+  outlet_.release(frame.ticket);
+  frame.ticket.due = due;
+  outlet_.reserve(frame.ticket, slot_for(frame, frame.bytes));
+}
+
 // The link is taken to be as wide outwards as inwards, until sending shows that it is not. A client that has not met
 // that limit puts it to the test.
 void Delivery::tick(Time now) {
@@ -170,6 +188,12 @@ Time Delivery::earliest_timeout(FrameId id) const {
   return frame.ticket.due - kStallAllowance - link_of(frame).known_time_to_send(bytes) * 3 / 2;
 }
 
+bool Delivery::make_room(FrameId id, size_t bytes, Time now) {
+  Frame& frame = frames_.at(id);
+  const Time free_at = outlet_.earliest_start(frame.ticket, now);
+  return fits(frame, bytes, std::max(free_at - reserve_.margin() / 2, now)) && reserve(frame, bytes) == 0s;
+}
+
 bool Delivery::put(FrameId id, Png png, const Source& source, Time now) {
   Frame& frame = frames_.at(id);
   reserve_.note_composed(frame.shot.pixels(source.grid), now - source.taken);
@@ -180,10 +204,7 @@ bool Delivery::put(FrameId id, Png png, const Source& source, Time now) {
     reserve(frame, png.bytes);
     return false;
   }
-  const Time free_at = outlet_.earliest_start(frame.ticket, now);
-  if (frame.kept && png.bytes > frame.kept->bytes &&
-      !(fits(frame, png.bytes, std::max(free_at - reserve_.margin() / 2, now)) && reserve(frame, png.bytes) == 0s))
-    return false;
+  if (frame.kept && png.bytes > frame.kept->bytes && !make_room(id, png.bytes, now)) return false;
   if (!source.is_sketch || png.bytes > frame.bytes)
     outlet_.reserve(frame.ticket, slot_for(frame, frame.bytes = png.bytes));
   frame.kept = std::move(png);

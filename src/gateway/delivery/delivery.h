@@ -52,6 +52,9 @@ class Delivery {
   // Takes nothing from other frames yet. More requests may follow it on its stream only if it `has_seq`.
   void add(FrameId frame, StreamId stream, const FrameRequest& request, bool has_seq, Time arrived, Time now);
   void release(FrameId frame);
+  // Moves its stream's newest frame to a stream that has none, and leaves a copy in its place.
+  void move(FrameId frame, StreamId stream, FrameId copy);
+  void set_due(FrameId frame, Time due);
   // Call it every few milliseconds while there are frames, and now and then otherwise.
   void tick(Time now);
 
@@ -68,6 +71,8 @@ class Delivery {
   // From when its time has surely run out, by what has been measured of its way out.
   Time earliest_timeout(FrameId frame) const;
 
+  // Whether a PNG that is there already can leave in time, and hurt no other frame. If so, time is kept for it.
+  bool make_room(FrameId frame, size_t bytes, Time now);
   // Gives false if the PNG cannot be sent: it is too large, or was taken too soon for its timeouts to be true.
   bool put(FrameId frame, Png png, const Source& source, Time now);
   // The PNG that it keeps is to be a preview, if that delays no final picture.

@@ -1,1 +1,1 @@
-dlvr_folder(frames USES composite node schedule)
+dlvr_folder(frames USES composite node schedule sharing)

@@ -20,7 +20,7 @@ View view_of_png(const Manifest& manifest) {
 
 }  // namespace
 
-void Composer::compose(FrameId frame, Picture picture, std::function<void(Png)> done) {
+void Composer::compose(FrameId frame, Picture picture, Done done) {
   auto& dropped = dropped_[frame];
   if (!dropped) dropped = std::make_shared<std::atomic<bool>>();
   const Time due = picture.due;
@@ -43,7 +43,7 @@ void Composer::compose(FrameId frame, Picture picture, std::function<void(Png)> 
                   made->ray_error};
     spdlog::debug("a picture: {}; {:.1f} added and {:.1f} between rays; {} bytes in {:.0f} ms", picture.summary,
                   picture.added_error, png.ray_error, png.bytes, 1000 * to_seconds(Clock::now() - start));
-    asio::post(loop_, [done, png] { done(png); });
+    asio::post(loop_, [done, png, made] { done(png, {made, &made->png}); });
   });
 }
 

@@ -7,6 +7,7 @@
 #include "gateway/delivery/delivery.h"
 #include "gateway/frames/deadline_pool.h"
 #include "gateway/schedule/picture.h"
+#include "image/composite/png.h"
 
 namespace dlvr {
 
@@ -15,8 +16,9 @@ class Composer {
  public:
   Composer(asio::io_context& loop, int threads) : loop_(loop), pool_(threads) {}
 
-  // `done` runs on the loop.
-  void compose(FrameId frame, Picture picture, std::function<void(Png)> done);
+  // It runs on the loop.
+  using Done = std::function<void(Png, std::shared_ptr<const PngParts>)>;
+  void compose(FrameId frame, Picture picture, Done done);
   // Stops work on the pictures of frames that have ended. Their `done` does not run.
   void drop_ended(const std::function<bool(FrameId)>& has_ended);
 

@@ -87,6 +87,10 @@ void FrameService::add_metrics(Metrics& metrics) {
   const FleetModel& model = scheduler_.fleet();
   const WorkTotals& totals = scheduler_.totals();
   metrics.gauge("dlvr_frames_under_way", "Requests that have not ended.", [this] { return scheduler_.frame_count(); });
+  metrics.gauge("dlvr_frames_shared", "Requests that have taken another's picture.",
+                [this] { return sharing_.served(); });
+  metrics.gauge("dlvr_recent_frame_bytes", "Pictures that are kept for equal requests.",
+                [this] { return sharing_.recent_bytes(); });
   metrics.gauge("dlvr_fleet_speed", "The effort a second of all live holders.", [&model] { return model.capacity(); });
   metrics.gauge("dlvr_fleet_backlog_seconds", "Holders' mean wait.",
                 [&model] { return model.backlog(Priority::normal, Clock::now())[kHolders]; });
@@ -131,9 +135,10 @@ void FrameService::take_result(const FleetMember& from, TaskResult result) {
 }
 
 void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& timestep) {
-  asio::post(workers_, [this, frame, view, timestep] {
-    asio::post(node_.loop(), [this, frame, ranked_view = std::make_shared<const RankedView>(*timestep.facts, view)] {
-      scheduler_.ranked(frame, ranked_view, Clock::now());
+  asio::post(workers_, [this, frame, view, timestep, request = FrameHandle::of(scheduler_, frame)->request()] {
+    asio::post(node_.loop(), [this, frame, key = sharing_key(request),
+                              ranked_view = std::make_shared<const RankedView>(*timestep.facts, view)] {
+      sharing_.ranked(frame, key, ranked_view, Clock::now());
     });
   });
 }
@@ -165,8 +170,10 @@ void FrameService::send(HolderId holder, const Message& message, size_t paced_by
 }
 
 void FrameService::compose(FrameId frame, Picture picture) {
-  composer_.compose(frame, std::move(picture),
-                    [this, frame](Png png) { scheduler_.composed(frame, std::move(png), Clock::now()); });
+  sharing_.note_composing(frame, picture);
+  composer_.compose(frame, std::move(picture), [this, frame](Png png, std::shared_ptr<const PngParts> parts) {
+    sharing_.composed(frame, std::move(png), std::move(parts), Clock::now());
+  });
 }
 
 Async<> FrameService::keep_ticking() {
@@ -184,6 +191,7 @@ Async<> FrameService::keep_ticking() {
     link.note_bytes(node_.endpoint().take_frame_bytes_heard(), Clock::now());
     if (link.is_congested(Clock::now())) fleet_.note_congestion();
     scheduler_.tick(Clock::now());
+    sharing_.tick(Clock::now());
     pacer_.release(scheduler_.pngs_sent_by(), Clock::now());
     composer_.drop_ended([this](FrameId frame) { return scheduler_.has_ended(frame); });
   }

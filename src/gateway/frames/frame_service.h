@@ -11,6 +11,7 @@
 #include "gateway/frames/order_pacer.h"
 #include "gateway/frames/reader_ahead.h"
 #include "gateway/schedule/scheduler.h"
+#include "gateway/sharing/shared_frames.h"
 
 namespace dlvr {
 
@@ -50,6 +51,7 @@ class FrameService : public FrameSource, private SchedulerHost {
   Node& node_;
   Fleet& fleet_;
   Scheduler scheduler_;
+  SharedFrames sharing_{scheduler_, static_cast<size_t>(node_.config().gateway.recent_frames_mb) << 20};
   LinkProbe link_probe_;
   LoanDesk loan_desk_{node_, scheduler_.fleet().loans};
   std::deque<Line> lines_;  // By HolderId.

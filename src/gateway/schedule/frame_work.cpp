@@ -18,6 +18,8 @@ constexpr Duration kShortestReplan = 100ms;
 // A fleet with less waiting than this has nothing else to do.
 constexpr double kIdleBacklogSeconds = 0.015;
 constexpr TaskId kMostPasses = 100;
+// In error, or 0.2 dB. Two plans for one view differ by as much by chance.
+constexpr double kClearGain = 1.05;
 
 }  // namespace
 
@@ -88,13 +90,18 @@ std::optional<Duration> FrameWork::failing_sketch() const {
 }
 
 void FrameWork::stop_refining() {
-  refine_from_ = Time::max();
-  refine_at_.reset();
+  begin_no_more();
   finer_.reset();
 }
 
 double FrameWork::error_now() const {
   return error_of(kept_.value_or(Shown{sketch_cuts_})) - (kept_ ? kept_->error_of_holes : 0);
+}
+
+bool FrameWork::is_worth_drawing(const Cuts& cuts, const Shown& shown) const {
+  if (!shown.is_adopted) return cuts != shown.cuts;
+  const bool has_full_detail = cuts.grid == 0 && cuts.level(ranking().size() - 1) == 0;
+  return has_full_detail || kClearGain * (planner_.error_of(cuts) + 1) < error_of(shown) + 1;
 }
 
 std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
@@ -107,6 +114,8 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
       ranking().empty() || (now_shown.cuts.level(ranking().size() - 1) == 0 && now_shown.cuts.grid <= densest_);
   if (has_all || policy_.one_level || now >= times.rescue() || frame_.passes >= kMostPasses) return std::nullopt;
 
+  // After another frame's picture, it plans what it would have drawn alone.
+  const double error = now_shown.is_adopted ? std::max(error_now(), planner_.error_of({})) : error_now();
   const auto plan_at = [&](Priority priority, bool is_free) -> std::optional<PassPlan> {
     const double time_s = to_seconds(times.safe(now) - now);
     Tariff tariff = fleet.tariff(priority, time_s, to_seconds(times.finish - times.arrived), terms_.others > 0, now);
@@ -115,9 +124,8 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
       const Resource scarce = (*too_much_)[kDisks] > (*too_much_)[kHolders] ? kDisks : kHolders;
       tariff.room[scarce] = std::min(tariff.room[scarce], (*too_much_)[scarce] / 2);
     }
-    std::optional<PassPlan> plan =
-        planner_.plan_better(error_now(), tariff, densest_, sparsest(), terms_for(priority, now));
-    return plan && plan->cuts != now_shown.cuts ? plan : std::nullopt;
+    std::optional<PassPlan> plan = planner_.plan_better(error, tariff, densest_, sparsest(), terms_for(priority, now));
+    return plan && is_worth_drawing(plan->cuts, now_shown) ? plan : std::nullopt;
   };
   // A frame that is alone takes all the detail that fits, behind any that may come. An interactive one first buys what
   // is worth its price, to fall back on.
@@ -251,10 +259,19 @@ void FrameWork::note_png(bool is_kept, double ray_error, Time now) {
     sketch_.reset();
     return stop_refining();
   }
-  if (shown.cuts.grid > 0 && !shown.has_holes && planner_.note_ray_error(shown.cuts, ray_error) && !shown.is_sketch)
+  if (shown.cuts.grid > 0 && !shown.has_holes && !shown.is_adopted && planner_.note_ray_error(shown.cuts, ray_error) &&
+      !shown.is_sketch)
     frame_.fleet.rates.observe_ray_error(frame_.ranked_view->style(), bias().ray_error);
   if (!shown.is_sketch && !shown.has_holes) sketch_.reset();
   if (refine_from_ != Time::max() && !(shown.is_sketch && finer_)) refine_at_ = std::max(now, refine_from_);
+}
+
+void FrameWork::adopt(const Picture& picture, Time now) {
+  const bool is_last = picture.has_timeouts || !picture.manifest.limited_by;
+  taken_ = {picture.cuts, picture.added_error, picture.error_of_holes, picture.has_holes, false, is_last, true};
+  if (finer_ && !picture.has_holes && !is_worth_drawing(finer_->plan().cuts, *taken_)) finer_.reset();
+  note_png(true, 0, now);
+  kept_->is_adopted = picture.manifest.events.empty();  // Otherwise it is this frame's own try, too.
 }
 
 bool FrameWork::is_over() const {

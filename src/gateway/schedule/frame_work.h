@@ -33,6 +33,7 @@ class FrameWork {
 
   // Lets it refine from `from` on if it has a picture, and from `anyway` on without.
   void allow_refining(Time from, Time anyway) { refine_from_ = from, refine_at_ = std::max(from, anyway); }
+  void begin_no_more() { refine_from_ = Time::max(), refine_at_.reset(); }
   void stop_refining();
   bool wants_pass(Time now) const { return !finer_ && !taken_ && refine_at_ && now >= *refine_at_; }
   // Nothing if no better picture is worth its price just now.
@@ -47,6 +48,8 @@ class FrameWork {
   // hears whether the PNG was kept.
   std::optional<Picture> take_picture(Time now);
   void note_png(bool is_kept, double ray_error, Time now);
+  // Another frame's picture has become its own. It draws on only for a clearly better one.
+  void adopt(const Picture& picture, Time now);
   // Whether no better picture will come.
   bool is_over() const;
 
@@ -61,7 +64,7 @@ class FrameWork {
   struct Shown {
     Cuts cuts;
     double added_error = 0, error_of_holes = 0;
-    bool has_holes = false, is_sketch = false, is_cut = false;
+    bool has_holes = false, is_sketch = false, is_cut = false, is_adopted = false;
   };
 
   PassTerms terms_for(Priority priority, Time now) const {
@@ -74,6 +77,7 @@ class FrameWork {
   double error_of(const Shown& shown) const { return planner_.error_of(shown.cuts) + shown.added_error; }
   double error_now() const;
   bool is_better(const Picture& picture, const std::optional<Shown>& than) const;
+  bool is_worth_drawing(const Cuts& cuts, const Shown& shown) const;
   Picture hand_over(Picture picture, bool is_sketch);
   LimitedBy limited_by(const Manifest& manifest, RayGrid grid) const;
 

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 // The nth try at a slot is followed by n squared times this, so that work cannot circle among overloaded holders.
 constexpr Duration kPause = 10ms, kDoubtStep = 15ms;
+// One try serves all the frames that have joined meanwhile.
+constexpr Duration kLatecomersPause = 300ms;
 // So that one frame cannot hold up the gateway's loop.
 constexpr int kReviewsPerTick = 32;
 // Of a pass's own work, and of its error.
@@ -98,6 +100,7 @@ void Pass::tick(Time now) {
     next_doubt_ = now + std::min(kDoubtStep, (times_.finish - times_.arrived) / 64);
     for (const DrawingId id : dispatcher_.doubt_overdue(now)) note_change(id);
     if (now >= times_.rescue() - (times_.finish - times_.rescue()) && plan_.priority == Priority::normal) insure(now);
+    if (times_.last_joined) try_for_latecomers(now);
   }
   int reviews = 0;
   for (auto id = troubled_.begin(); id != troubled_.end() && reviews < kReviewsPerTick;) {
@@ -130,6 +133,27 @@ void Pass::insure(Time now) {
   }
 }
 
+// A try excuses a coarser level only for the frames that had joined when it was sent.
+bool Pass::owes_a_try(const Slot& slot) const {
+  const Drawing& planned = dispatcher_.drawing(slot.planned);
+  return times_.last_joined && !slot.is_split && !planned.is_complete() && !planned.attempts.empty() &&
+         dispatcher_.attempts()[planned.attempts.back()].sent < *times_.last_joined &&
+         !dispatcher_.candidates(slot.planned).empty();
+}
+
+void Pass::try_for_latecomers(Time now) {
+  for (Slot& slot : slots_) {
+    if (!owes_a_try(slot)) continue;
+    open_slots_ += !std::exchange(slot.is_open, true);
+    const Drawing& planned = dispatcher_.drawing(slot.planned);
+    const bool is_recent = dispatcher_.attempts()[planned.attempts.back()].sent + kLatecomersPause > now;
+    if (is_recent || (now < times_.rescue() && !dispatcher_.unclaimed(slot.planned))) continue;
+    const Sharing sharing = dispatcher_.assigner().share(planned.estimate, planned.estimate.stripes & ~planned.done,
+                                                         dispatcher_.candidates(slot.planned), plan_.priority, now);
+    dispatcher_.order(slot.planned, sharing, true, now);
+  }
+}
+
 DrawingId Pass::add_backup(SlotId id, Level level, const PieceEstimate& estimate) {
   slot_of_.push_back(id);
   return slots_[id].by_level[level].emplace(dispatcher_.add(estimate));
@@ -145,6 +169,7 @@ const Drawing* Pass::best_of(const Slot& slot) const {
 
 // Only a real try excuses a coarser level, so a slot stays open until its planned drawing has had one.
 bool Pass::can_improve(const Slot& slot) const {
+  if (owes_a_try(slot)) return true;
   const Drawing* best = best_of(slot);
   const auto is_open = [&](size_t attempt) { return dispatcher_.attempts()[attempt].owed != 0; };
   for (const std::optional<DrawingId>& id : slot.by_level) {

@@ -67,6 +67,8 @@ class Pass {
   const Drawing* best_of(const Slot& slot) const;
   bool can_improve(const Slot& slot) const;
   void insure(Time now);
+  bool owes_a_try(const Slot& slot) const;
+  void try_for_latecomers(Time now);
   bool review(SlotId id, Time now);
   bool recover(SlotId id, Time now);
   std::optional<Time> try_level(SlotId id, Level level, Time now);

@@ -13,6 +13,7 @@ struct FrameTimes {
   Time finish;               // Whatever has come by this is the picture. It follows the measurements of the way out.
   Time earliest_timeout;     // Holders are given until this at least.
   double rescue_factor = 0;  // See Tuning::rescue.
+  std::optional<Time> last_joined;  // If it draws for other frames, which then set its times: when the last came.
 
   // From here on, whatever is still out gets a backup.
   Time rescue() const {

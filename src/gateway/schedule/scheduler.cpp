@@ -14,9 +14,6 @@ using namespace std::chrono_literals;
 constexpr Duration kUnbearableLag = 60ms;
 constexpr size_t kFewFrames = 4, kManyFrames = 64;
 
-// On the gateway's link. A dearer picture is shown only as the first or the last.
-constexpr Duration kCheapPreview = 30ms;
-
 // The same thing in the same colours, from about as far.
 bool is_turned(const View& before, const View& view) {
   const auto zoom = [](const Camera& camera) { return camera.opening * length(camera.position - camera.target); };
@@ -116,16 +113,20 @@ FrameWork::Terms Scheduler::terms_of(const Frame& frame, Style style) const {
   return terms;
 }
 
-void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view, Time now) {
-  Frame* frame = find(id);
-  if (!frame) return;
+std::unique_ptr<FrameWork> Scheduler::make_work(Frame& frame, std::shared_ptr<const RankedView> ranked_view, Time now) {
   const Style style = ranked_view->style();
   fleet_.rates.meet(style);
   // In a drag, what is waiting may be its own stream's.
-  if (streams_.at(frame->stream).pace.is_at_rest()) fleet_.prices.note_arrival(fleet_.backlog(Priority::normal, now));
-  auto work = std::make_unique<FrameWork>(
-      PassContext{std::move(ranked_view), frame->timestep, frame->times, fleet_, totals_, seed_ + (id << 16)}, policy_,
-      terms_of(*frame, style));
+  if (streams_.at(frame.stream).pace.is_at_rest()) fleet_.prices.note_arrival(fleet_.backlog(Priority::normal, now));
+  return std::make_unique<FrameWork>(
+      PassContext{std::move(ranked_view), frame.timestep, frame.times, fleet_, totals_, seed_ + (frame.id << 16)},
+      policy_, terms_of(frame, style));
+}
+
+void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view, Time now) {
+  Frame* frame = find(id);
+  if (!frame) return;
+  std::unique_ptr<FrameWork> work = make_work(*frame, std::move(ranked_view), now);
   PassPlan sketch = work->plan_sketch(now);
 
   // Its user's other frames may hold too much memory. One that can wait does, for up to half of its time.
@@ -204,6 +205,7 @@ void Scheduler::tick(Time now) {
 }
 
 void Scheduler::update_times(Frame& frame) {
+  if (frame.times.last_joined) return;
   frame.times.finish = delivery_.drawing_deadline(frame.id);
   frame.times.earliest_timeout = delivery_.earliest_timeout(frame.id);
 }

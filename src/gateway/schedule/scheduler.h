@@ -58,6 +58,11 @@ class Scheduler {
   void tick(Time now);
 
  private:
+  friend class FrameHandle;
+
+  // On the gateway's link. A dearer picture is shown only as the first or the last.
+  static constexpr Duration kCheapPreview = std::chrono::milliseconds(30);
+
   struct Frame {
     FrameId id = 0;
     StreamId stream = 0;
@@ -91,6 +96,7 @@ class Scheduler {
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
   FrameWork::Terms terms_of(const Frame& frame, Style style) const;
+  std::unique_ptr<FrameWork> make_work(Frame& frame, std::shared_ptr<const RankedView> ranked_view, Time now);
   void update_times(Frame& frame);
   void refine(Frame& frame, Time now);
   void advance(Frame& frame, Time now);

@@ -30,12 +30,17 @@ std::string chunk(std::string_view type, std::string_view data) {
   return bytes;
 }
 
-// A DEFLATE block that is not compressed, and not its stream's last.
-std::string stored_block(std::string_view bytes) {
-  const size_t size = bytes.size();
-  return std::string{0, static_cast<char>(size), static_cast<char>(size >> 8), static_cast<char>(~size),
-                     static_cast<char>(~size >> 8)}
-      .append(bytes);
+// DEFLATE blocks that are not compressed, and not their stream's last.
+std::string stored_blocks(std::string_view bytes) {
+  std::string blocks;
+  do {
+    const size_t size = std::min<size_t>(bytes.size(), UINT16_MAX);
+    blocks += {0, static_cast<char>(size), static_cast<char>(size >> 8), static_cast<char>(~size),
+               static_cast<char>(~size >> 8)};
+    blocks += bytes.substr(0, size);
+    bytes.remove_prefix(size);
+  } while (!bytes.empty());
+  return blocks;
 }
 
 template <size_t kPixelBytes>
@@ -134,7 +139,7 @@ std::string PngParts::assemble(std::string_view start) const {
   png.reserve(bytes());
   png += chunk("IHDR", big_endian(width).append(big_endian(height)).append(has_alpha ? kEightBitRgba : kEightBitRgb));
   png +=
-      chunk("maNF", std::string(kZlibHeader) + stored_block(start) + manifest.deflated +
+      chunk("maNF", std::string(kZlibHeader) + stored_blocks(start) + manifest.deflated +
                         big_endian(adler32_combine(start_adler, manifest.adler, static_cast<z_off_t>(manifest.size))));
   png += chunk("IDAT", kZlibHeader);
   for (const PngBand& band : bands) png += band.chunk;

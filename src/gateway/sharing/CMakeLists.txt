@@ -1,0 +1,1 @@
+dlvr_folder(sharing USES composite schedule TEST_USES verify)

@@ -1,0 +1,89 @@
+#include "gateway/sharing/shared_picture.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Clients send what is left of a limit, and links are measured roughly. So spans may differ by one part in this.
+constexpr int kSpanParts = 8;
+
+size_t bytes_of(const Manifest& manifest) {
+  return manifest.ids.size() * (sizeof(BlockId) + sizeof(float) + sizeof(Level)) + manifest.request.shorthand.size() +
+         manifest.request.view.transfer.points.size() * sizeof(TransferPoint);
+}
+
+}  // namespace
+
+std::string sharing_key(FrameRequest request) {
+  request.limit_ms = 0;
+  request.shorthand.clear();
+  return json_of_request(request, std::nullopt);
+}
+
+DrawingSpan::DrawingSpan(const FrameHandle& frame) : from(frame.times().arrived) {
+  const Duration limit = frame.request().limit_ms * 1ms;
+  end = from + std::max(limit - frame.link().least_time_to_send(frame.request().view.pixels().area()), limit / 3);
+}
+
+bool DrawingSpan::stands_in_for(const DrawingSpan& other) const {
+  const Duration slack = other.length() / kSpanParts;
+  return length() + slack >= other.end - std::max(from, other.from) && other.from < end && end <= other.end + slack;
+}
+
+SharedPicture::SharedPicture(FrameHandle frame, Picture picture, Png png, std::shared_ptr<const PngParts> parts,
+                             Time now)
+    : arrived_(frame.times().arrived),
+      parts_(std::move(parts)),
+      bytes_(sizeof(*this) + parts_->bytes() + bytes_of(picture.manifest)),
+      given_(frame.composed(std::move(picture), std::move(png), now)) {}
+
+bool SharedPicture::is_better_than(const SharedPicture& other, const Planner& planner) const {
+  const auto faults = [&](const GivenPicture& given) {
+    const Picture& picture = given.picture;
+    return std::tuple(picture.has_holes, !given.has_full_detail(),
+                      planner.error_of(picture.cuts) + picture.added_error);
+  };
+  return faults(given_) < faults(other.given_);
+}
+
+// Only the tries since it joined were made for that frame, with its deadline. They must cover what the others do.
+std::optional<std::vector<Event>> SharedPicture::events_for(const FrameHandle& frame, Time joined) const {
+  std::vector<Event> events;
+  if (given_.picture.manifest.events.empty()) return events;
+  const std::set<std::string> failed = frame.failed_holders();
+  const int later_ms = (frame.times().arrived - arrived_) / 1ms;
+  std::set<BlockId> needed, tried;
+  for (Event event : given_.picture.manifest.events) {
+    if (!event.sent_ms && event.ended_ms < later_ms && !failed.contains(event.holder)) return std::nullopt;
+    if (event.sent_ms) {
+      const bool is_its_own = *event.sent_ms >= (joined - arrived_) / 1ms;
+      (is_its_own ? tried : needed).insert(event.blocks.begin(), event.blocks.end());
+      if (!is_its_own) continue;
+      *event.sent_ms -= later_ms;
+    }
+    event.ended_ms = std::max(event.ended_ms - later_ms, 0);
+    events.push_back(std::move(event));
+  }
+  return std::ranges::includes(tried, needed) ? std::optional(std::move(events)) : std::nullopt;
+}
+
+std::optional<Png> SharedPicture::png_for(const FrameHandle& frame, Time joined) {
+  const std::optional<std::vector<Event>> events = events_for(frame, joined);
+  if (!events) return std::nullopt;
+  if (std::exchange(names_its_request_, false)) {
+    auto parts = std::make_shared<PngParts>(*parts_);
+    parts->manifest = DeflatedText(json_of_picture(given_.picture.manifest) + '}');
+    parts_ = std::move(parts);
+  }
+  std::string own = json_of_request(frame.request(), frame.seq()) + ',' + json_of_events(*events) + ',';
+  const size_t bytes = parts_->bytes() + own.size();
+  return Png{bytes, [parts = parts_, own = std::move(own)](bool final) {
+               return parts->assemble(std::string(json_start(final)) + own);
+             }};
+}
+
+}  // namespace dlvr
