@@ -62,7 +62,7 @@ The roofline is reading, checking and decoding the coded block, which any exact 
 
 ## Frames beside a reduction
 
-`bench/reductions.py` draws 30 frames alone, and 30 beside an endless profile, three times each. At 256³ every frame kept level 0, and their median time rose:
+A first `bench/reductions.py` drew 30 frames alone, and 30 beside an endless profile, three times each. At 256³ every frame kept level 0, and their median time rose:
 
 | reducing threads | by |
 |---|---|
@@ -70,9 +70,19 @@ The roofline is reading, checking and decoding the coded block, which any exact 
 | on idle cores too (kept) | 27, 8 and 5% |
 | and resting 25 ms after each frame | 12, 23 and 16% |
 
-A busy holder leaves other work a tenth of its time by design, and here an idle holder also shares its cores with those that draw.
-**At 512³ it is worse:** 128, 132 and 108 ms became 217, 218 and 189 ms, and in one of the three runs the mean level rose to 0.31. Linux shares cores
-equally among the holders' sessions whatever their threads' priority, which is the likely cause. Holders with cores of their own were not measured.
+At 512³ it was worse. Processor time by process showed why: one holder drew nearly all of each frame, and the other two never heard of it. They
+reduced at full speed, and Linux shares cores equally among sessions whatever their threads' priority. So no rule about a holder's *own* frames could work.
+
+| 512³, 32 frames each way in each run, taken in turn | median time rose by |
+|---|---|
+| as above, nine runs | 10 to 62%, median 46% |
+| resting for 250 ms after its own frames, to a tenth of a core (not committed) | 39, 39 and 29% |
+| the same, to a thirtieth | 32, 38 and 35% |
+| all holders of the machine rest, to a thirtieth of it, for 250 ms after any draws (kept), nine runs | −14 to 13%, median 1% |
+
+They tell each other through a page of shared memory. A mapped file could stall the loop behind the disk, and a flag from the gateway would come half a second late.
+**The price:** beside frames that never pause, a profile of 512³ takes 2.1 to 2.4 s, where it took 0.2. Alone it takes 0.1 as before.
+Holders with machines of their own are not affected, and were not measured.
 
 ## Against yt
 
@@ -87,3 +97,5 @@ yt has its floats in memory and uses one core. `dlvr`'s times include Python, HT
 | phase plot | 4.2 / 18 | 8.7 / 87 | 30.0 / 596 | 183 / 6539 |
 
 A call takes 1.5 ms however little it reads, so on small volumes ten times is out of reach: yt finds the statistics of 64³ in 2 ms.
+Half of that call's processor time is the system's, mostly in waking threads. Summing small pictures on the gateway's loop, to spare three such trips, gained nothing that could be measured
+(4.8 to 8.6 ms before, and 5.4 to 8.4 after), and was not kept. On a busier day, statistics of 512³ took 146 ms against yt's 889, so ten times is not assured there either.
