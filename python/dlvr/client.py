@@ -192,15 +192,16 @@ class Client(Reductions):
         `low` and `high` cut it to a box. Without a level, it takes the finest that gives at most 2048² voxels.
 
         Across any other direction (x, y, z), `at` is a point, and each pixel has the voxel that holds its centre.
-        `options` are then those of project(), such as up, width and pixels.
+        `options` are then those of project(), such as width. With a `level`, it may be of an expression.
         """
-        dataset = self.dataset(name)
         if not isinstance(axis, str):
-            level = level_for_plane(dataset, low, high, options.get("width")) if level is None else level
+            if level is None:
+                level = level_for_plane(self.dataset(name), low, high, options.get("width"))
             options |= {"low": low, "high": high, "timestep": timestep, "level": level}
             return self._picture({"kind": "slice", "axis": axis, "centre": at}, name, **options)
         if options:
             raise TypeError(f"a slice across {axis} takes no {', '.join(options)}: give a direction, such as (0, 0, 1)")
+        dataset = self.dataset(name)
         timestep = _first_ready(dataset) if timestep is None else timestep
         return read_slice(self._gateways, dataset, timestep, level, (axis, at), (low, high))
 

@@ -76,6 +76,8 @@ def test_a_slice_has_the_voxels_that_hold_its_pixels(client, axis, level):
     known = dict(zip(voxels, values, strict=True))
     np.testing.assert_array_equal(found.values.ravel(), [known.get(pixel, np.nan) for pixel in pixels])
     assert np.isfinite(found.values).sum() > 50
+    doubled = client.slice("2 * density", axis, ORIGIN + SPACING * 16, level=level)
+    np.testing.assert_array_equal(doubled.values, 2 * found.values)
 
 
 @pytest.mark.filterwarnings("ignore:invalid value")
