@@ -1,4 +1,4 @@
-// Fills a catalog with a dataset of the target's size, on made-up holders. For measure.py.
+// Fills a catalog with datasets of the target's size, on made-up holders. For measure.py.
 #include <CLI/CLI.hpp>
 #include <fmt/core.h>
 
@@ -6,18 +6,23 @@
 
 #include "catalog/records/block_writer.h"
 #include "catalog/records/keys.h"
+#include "catalog/records/ready_marks.h"
+#include "common/net/parallel.h"
 #include "common/node/config.h"
+#include "tools/source/synthetic.h"
 
 namespace dlvr {
 namespace {
 
 constexpr int kHolders = 600, kGroups = 6;
+constexpr size_t kTimestepsAtOnce = 4;
 constexpr BlockId kBlocksForEachCommit = 4096;
 
 struct Options {
   std::filesystem::path config;
   std::string holder_address;
-  uint32_t timesteps = 120;
+  uint32_t fields = 1, timesteps = 120;
+  bool noise = false;
 };
 
 Async<> add_holders(Catalog& catalog, const std::string& address) {
@@ -33,11 +38,21 @@ Async<> add_holders(Catalog& catalog, const std::string& address) {
   while (catalog.directory().holders.size() < kHolders) co_await catalog.edit(plan);
 }
 
-BlockChange made_up_block(BlockId block, std::mt19937_64& random) {
-  BlockChange change{.block = block, .fingerprint = random(), .fence_round = UINT64_MAX, .summary = Summary{0, 1}};
-  for (uint8_t& byte : std::span(reinterpret_cast<uint8_t*>(&*change.summary), sizeof(Summary)).subspan(8)) {
-    byte = random();
+// Each page is packed by itself, so repeating a few gains nothing. Of the synthetic volumes, the web packs worst.
+std::vector<Summary> some_pages_of_summaries(bool noise) {
+  const Geometry geometry{.shape = {1024, 1024, 1024}, .block = 32};
+  std::vector<Summary> summaries(size_t{4} * kPageBlocks);
+  std::mt19937_64 random(1);
+  for (BlockId block = geometry.block_count() / 2; Summary & summary : summaries) {
+    summary = summarize(geometry, block, read_levels(Web(geometry.shape), geometry, block));
+    if (noise) std::generate_n(reinterpret_cast<uint8_t*>(&summary) + 8, sizeof summary - 8, std::ref(random));
+    ++block;
   }
+  return summaries;
+}
+
+BlockChange made_up_block(BlockId block, const Summary& summary, std::mt19937_64& random) {
+  BlockChange change{.block = block, .fingerprint = random(), .fence_round = UINT64_MAX, .summary = summary};
   const uint64_t first_group = random();
   for (int place = 0; place < kCopies; ++place) {
     change.replicas[place] = random() % (kHolders / kGroups) * kGroups + (first_group + place) % kGroups;
@@ -46,20 +61,26 @@ BlockChange made_up_block(BlockId block, std::mt19937_64& random) {
 }
 
 Async<> fill(Catalog& catalog, BlockWriter& writer, const Options& options) {
+  const std::vector<Summary> summaries = some_pages_of_summaries(options.noise);
   co_await add_holders(catalog, options.holder_address);
-  const DatasetEntry entry{{"huge", {.shape = {8192, 8192, 8192}, .block = 256}, options.timesteps}, 1, 2};
-  const std::function create = [&](const Directory& directory, Txn& txn) {
-    if (!directory.find(entry.id)) txn.puts.push_back({keys::kDatasets + entry.description.name, entry.encode()});
-  };
-  co_await catalog.edit(create);
   std::mt19937_64 random(1);
-  for (uint32_t timestep = 0; timestep < options.timesteps; ++timestep) {
-    std::vector<BlockChange> changes;
-    for (BlockId block = 0; block < entry.description.geometry.block_count(); ++block) {
-      changes.push_back(made_up_block(block, random));
-      if (changes.size() < kBlocksForEachCommit) continue;
-      co_await writer.write(catalog.directory().find(entry.id), timestep, std::exchange(changes, {}));
-    }
+  for (DatasetId id = 1; id <= options.fields; ++id) {
+    const std::string name = id == 1 ? "huge" : fmt::format("huge{}", id);
+    const DatasetEntry entry{{name, {.shape = {8192, 8192, 8192}, .block = 256}, options.timesteps}, id, 2};
+    const std::function create = [&](const Directory& directory, Txn& txn) {
+      if (!directory.find(id)) txn.puts.push_back({keys::kDatasets + name, entry.encode()});
+    };
+    co_await catalog.edit(create);
+    const std::function save = [&](size_t timestep) -> Async<> {
+      std::vector<BlockChange> changes;
+      for (BlockId block = 0; block < entry.description.geometry.block_count(); ++block) {
+        changes.push_back(made_up_block(block, summaries[block % summaries.size()], random));
+        if (changes.size() < kBlocksForEachCommit) continue;
+        co_await writer.write(catalog.directory().find(id), timestep, std::exchange(changes, {}));
+      }
+    };
+    co_await for_each_index(options.timesteps, kTimestepsAtOnce, save);
+    co_await raise_ready_marks(catalog);
   }
 }
 
@@ -74,11 +95,13 @@ int main(int argc, char** argv) {
   program.add_option("holder-address", options.holder_address, "Where gateways will dial the made-up holders")
       ->required();
   program.add_option("--timesteps", options.timesteps)->capture_default_str();
+  program.add_option("--fields", options.fields, "They are named huge, huge2 and so on")->capture_default_str();
+  program.add_flag("--noise", options.noise, "Summaries are random bytes, which cannot be packed");
   CLI11_PARSE(program, argc, argv);
 
   const NodeConfig config = NodeConfig::load(options.config);
   asio::io_context loop;
-  asio::thread_pool workers(2);
+  asio::thread_pool workers(3);
   Link link(loop, {});
   Etcd etcd(config.catalog.endpoints, CredentialFiles::of_catalog(config.keys_dir), link, workers);
   Catalog catalog(loop, etcd);

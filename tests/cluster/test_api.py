@@ -165,7 +165,8 @@ def test_a_frame_is_refused_while_its_summaries_would_take_too_long(start_cluste
     gateway = cluster.gateways[0]
     gateway.kill()
     config = gateway.config_file
-    config.write_text(config.read_text().replace("[gateway]", "[gateway]\nsummaries_mb = 1\nlink_mbit = 8"))
+    settings = "[gateway]\nsummaries_mb = 1\nsummaries_disk_mb = 0\nlink_mbit = 8"
+    config.write_text(config.read_text().replace("[gateway]", settings))
     gateway.restart()
     cluster.wait_until_serving()
     # Only one timestep's summaries fit.
@@ -179,7 +180,8 @@ def test_a_frame_is_refused_while_its_summaries_would_take_too_long(start_cluste
 
 
 def test_the_first_ready_timestep_is_refused_likewise(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "gateway.summaries_mb=1", "--set", "gateway.link_mbit=8")
+    room = "--set", "gateway.summaries_mb=1", "--set", "gateway.summaries_disk_mb=0"
+    cluster = start_cluster(*room, "--set", "gateway.link_mbit=8")
     shape = ("--shape", 256, "--block", 16, "--wait", 0)
     cluster.run("synth", "--dataset", "other", *shape)
     wait_for(lambda: cluster.gateways[0].metrics()["dlvr_timesteps_in_memory"] == 1, "the only room to be taken")

@@ -20,6 +20,7 @@ from member_proxy import Relay, proxies_for
 from uploads import Noise
 
 WAKES = 5  # A busy machine can spoil one, by keeping a node from its processor.
+KEEP_NO_SUMMARIES = "--set", "gateway.summaries_mb=0", "--set", "gateway.summaries_disk_mb=0"
 
 
 def test_summaries_that_take_seconds_to_cross_the_link_arrive(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -34,7 +35,7 @@ def test_summaries_that_take_seconds_to_cross_the_link_arrive(start_cluster: Sta
 def test_a_frame_is_refused_at_once_if_summaries_have_been_slower_than_its_limit(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    cluster = start_cluster("--set", "gateway.summaries_mb=0", holders=3)
+    cluster = start_cluster(*KEEP_NO_SUMMARIES, holders=3)
     for name, side, timesteps in ("large", 320, 2), ("small", 176, 6):
         np.save(file := tmp_path / f"{name}.npy", np.random.default_rng(1).random((1, side, side), np.float32))
         cluster.run("ingest", "--dataset", name, "--block", 16, "--wait", 0, *[file] * timesteps)
@@ -86,7 +87,7 @@ def test_a_change_that_takes_seconds_to_arrive_is_not_begun_again(
 
 
 def test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "gateway.summaries_mb=0", holders=3)
+    cluster = start_cluster(*KEEP_NO_SUMMARIES, holders=3)
     noise = Noise(cluster, side=1).put_all()
     with contextlib.ExitStack() as stalls:
         for member in cluster.catalog:
@@ -108,7 +109,7 @@ def test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog(start_cluster
 
 
 def test_a_long_frame_is_refused_at_once_when_the_catalog_stalls(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "gateway.summaries_mb=0", holders=3)
+    cluster = start_cluster(*KEEP_NO_SUMMARIES, holders=3)
     noise = Noise(cluster, side=1).put_all()
     for member in cluster.catalog:
         member.pause()
@@ -120,7 +121,7 @@ def test_a_long_frame_is_refused_at_once_when_the_catalog_stalls(start_cluster: 
 def test_a_frame_is_refused_at_once_though_a_minority_of_the_catalog_answers(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    cluster = start_cluster("--set", "gateway.summaries_mb=0", holders=3)
+    cluster = start_cluster(*KEEP_NO_SUMMARIES, holders=3)
     noise = Noise(cluster, side=1).put_all()
 
     def refuse_slowly(self: Relay, _body: bytes, _is_read: bool = False) -> None:
@@ -143,7 +144,7 @@ def test_a_frame_is_refused_at_once_though_a_minority_of_the_catalog_answers(
 def test_a_frame_is_refused_at_once_if_the_catalog_stalls_amid_its_summaries(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    cluster = start_cluster("--set", "gateway.summaries_mb=0", holders=3)
+    cluster = start_cluster(*KEEP_NO_SUMMARIES, holders=3)
     noise, ended = Noise(cluster, side=1).put_all(), threading.Event()
 
     def begin_and_stall(self: Relay, status: int, body: bytes) -> None:

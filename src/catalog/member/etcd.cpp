@@ -88,9 +88,9 @@ CommandLine etcd_command(const NodeConfig& config, const std::filesystem::path& 
       "--strict-reconfig-check=false",  // It would forbid replacing one member while another is down.
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",  // History counts against the quota, and each commit adds whole pages.
-      "--snapshot-count=10000",          // The log since the last snapshot stays in memory.
+      "--snapshot-count=2000",           // The log since the last snapshot stays in memory, and 5,000 entries more.
       "--max-txn-ops=256",
-      "--quota-backend-bytes=8589934592",
+      "--quota-backend-bytes=34359738368",
       "--logger=zap",
       "--log-level=" + std::string(config.log_level == "debug" ? "info" : "error"),
   };

@@ -1,1 +1,1 @@
-dlvr_folder(records USES net score)
+dlvr_folder(records USES net score TEST_USES source)

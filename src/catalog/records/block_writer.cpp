@@ -5,12 +5,15 @@
 
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
+#include "catalog/records/summary_page.h"
 
 namespace dlvr {
 namespace {
 
 constexpr size_t kPageBytes = kPageBlocks * (sizeof(Summary) + sizeof(Fingerprint) + 3 * kCopies) + 256;
 constexpr size_t kPagesPerTxn = std::min(kMaxTxnOperations / 2 - 2, kMaxTxnBytes / kPageBytes);
+// Every member keeps the last 7,000 transactions in memory.
+constexpr size_t kPagesOfSummariesPerTxn = 16;
 constexpr Duration kContentionTimeout = std::chrono::seconds(20);
 
 KeyValue only(const std::vector<KeyValue>& range) { return range.empty() ? KeyValue() : range[0]; }
@@ -59,11 +62,16 @@ Async<> BlockWriter::flush(DatasetPtr dataset, TimestepKey timestep) {
   waiting_.erase(timestep);
 }
 
+bool BlockWriter::saves(const std::vector<Item>& items) {
+  return std::ranges::any_of(items, [](const Item& item) { return item.change().summary.has_value(); });
+}
+
 // Writes some of the pages, and takes them off the list. After a lost race it tries fewer, and others.
 Async<> BlockWriter::write_some(const DatasetEntry& dataset, TimestepKey timestep, Pages& waiting) {
   const Time deadline = Clock::now() + kContentionTimeout;
   std::minstd_rand random(std::random_device{}());
-  size_t count = std::min(kPagesPerTxn, waiting.size());
+  const bool has_summaries = std::ranges::any_of(waiting, [](const auto& page) { return saves(page.second); });
+  size_t count = std::min(has_summaries ? kPagesOfSummariesPerTxn : kPagesPerTxn, waiting.size());
   for (int attempt = 0;; ++attempt, count = (count + 1) / 2) {
     Pages pages;
     std::sample(waiting.begin(), waiting.end(), std::inserter(pages, pages.end()), count, random);
@@ -86,9 +94,8 @@ Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey time
   const std::string dataset_key = keys::kDatasets + dataset.description.name;
   std::vector<KeyRange> wanted = {{dataset_key}, {keys::kFence}, {keys::kRecovering}, {keys::kBeacon}};
   for (const auto& [number, items] : pages) {
-    const bool saves = std::ranges::any_of(items, [](const Item& item) { return item.change().summary.has_value(); });
     wanted.push_back({keys::of(keys::kReplicas, keys::Page{timestep, number})});
-    if (saves) wanted.push_back({keys::of(keys::kSummaries, keys::Page{timestep, number})});
+    if (saves(items)) wanted.push_back({keys::of(keys::kSummaries, keys::Page{timestep, number})});
   }
   const Snapshot snapshot = co_await catalog_.etcd().read_vouched(wanted);
   std::map<std::string, KeyValue> found;
@@ -100,6 +107,7 @@ Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey time
   state.apply(found[keys::kRecovering]);
 
   Txn txn;
+  std::vector<size_t> to_pack;
   for (const std::string& key : {dataset_key, keys::kFence, keys::kRecovering})
     txn.unchanged.emplace_back(key, found[key].revision);
   for (const auto& [number, items] : pages) {
@@ -114,8 +122,14 @@ Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey time
     if (page.replicas == before.replicas) continue;
     txn.unchanged.emplace_back(replicas_key, found[replicas_key].revision);
     txn.puts.push_back({replicas_key, page.encode()});
-    if (!summaries.empty()) txn.puts.push_back({summaries_key, std::move(summaries)});
+    if (summaries.empty()) continue;
+    if (size == kPageBlocks && std::ranges::all_of(page.replicas, is_saved)) to_pack.push_back(txn.puts.size());
+    txn.puts.push_back({summaries_key, std::move(summaries)});
   }
+  const auto pack = [&] {
+    for (const size_t put : to_pack) txn.puts[put].value = pack_summaries(std::move(txn.puts[put].value));
+  };
+  if (!to_pack.empty()) co_await run_on(catalog_.etcd().workers(), pack);
   if (txn.puts.empty()) {
     co_await catalog_.reach(found[keys::kBeacon].revision);
     co_return true;

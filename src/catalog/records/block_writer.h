@@ -32,6 +32,7 @@ class BlockWriter {
   };
   using Pages = std::map<uint32_t, std::vector<Item>>;  // By page number.
 
+  static bool saves(const std::vector<Item>& items);
   Async<> flush(DatasetPtr dataset, TimestepKey timestep);
   Async<> write_some(const DatasetEntry& dataset, TimestepKey timestep, Pages& waiting);
   Async<bool> try_write(const DatasetEntry& dataset, TimestepKey timestep, const Pages& pages);

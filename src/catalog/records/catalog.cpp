@@ -6,6 +6,8 @@
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "common/net/parallel.h"
+#include "common/net/time_slice.h"
 
 namespace dlvr {
 namespace {
@@ -22,6 +24,7 @@ constexpr Duration kLoadPatience = 30s;
 constexpr Duration kWatchLag = 100ms;  // Before a watch moves to the member that answers.
 constexpr Duration kWatchSilence = 3s;
 constexpr int64_t kPagesPerRead = 512;
+constexpr uint64_t kMostStretches = 16, kReadsAtOnce = 4;
 
 Fault catalog_down() { return {FaultKind::unavailable, "catalog_down", "the catalog is not working"}; }
 
@@ -181,23 +184,44 @@ Async<> Catalog::catch_up_unless_down() {
   }
 }
 
-Async<> Catalog::load_pages(std::string prefix) {
-  std::vector range = {KeyRange::under(prefix)};
+Async<> Catalog::load_pages(KeyRange keys) {
+  std::vector range = {std::move(keys)};
   range[0].limit = kPagesPerRead;
   while (true) {
     const Snapshot snapshot = co_await etcd_.read(range);
     const std::vector<KeyValue>& pages = snapshot.ranges.at(0);
-    for (const KeyValue& page : pages) replica_.merge_page(page);
+    TimeSlice slice;
+    for (const KeyValue& page : pages) {
+      replica_.merge_page(page);
+      co_await slice.yield_if_spent();
+    }
+    pages_came_ = Clock::now();
     changed_.notify_all();
     if (pages.size() < kPagesPerRead) co_return;
     range[0].key = pages.back().key + '\0';
   }
 }
 
+// A large dataset is read in stretches side by side, since each read waits for two members in turn.
+Async<> Catalog::load_from(TimestepKey first) {
+  const DatasetPtr dataset = directory().find(first.dataset);
+  if (!dataset) co_return;
+  const uint64_t timesteps = std::max(dataset->description.timesteps, first.timestep) - first.timestep;
+  const uint64_t reads = timesteps * page_count(dataset->description.geometry.block_count()) / kPagesPerRead;
+  const uint64_t stretches = std::clamp<uint64_t>(std::min(reads, timesteps), 1, kMostStretches);
+  const auto start_of = [&](uint64_t stretch) {
+    if (stretch == stretches) return KeyRange::under(keys::of(keys::kReplicas, first.dataset)).end;
+    const auto timestep = static_cast<uint32_t>(first.timestep + timesteps * stretch / stretches);
+    return keys::of(keys::kReplicas, TimestepKey{first.dataset, timestep});
+  };
+  const std::function read = [&](size_t stretch) { return load_pages({start_of(stretch), start_of(stretch + 1)}); };
+  co_await for_each_index(stretches, kReadsAtOnce, read);
+}
+
 Async<> Catalog::load(TimestepKey timestep) {
   const std::function read = [&]() -> Async<> {
     const uint64_t resets = resets_;
-    co_await load_pages(keys::of(keys::kReplicas, timestep));
+    co_await load_pages(KeyRange::under(keys::of(keys::kReplicas, timestep)));
     if (resets == resets_) replica_.mark_loaded(timestep);
   };
   while (!replica_.is_loaded(timestep)) co_await loading_.run_or_join(timestep, read);
@@ -206,7 +230,7 @@ Async<> Catalog::load(TimestepKey timestep) {
 Async<> Catalog::load(DatasetId dataset) {
   const std::function read = [&]() -> Async<> {
     const uint64_t resets = resets_;
-    co_await load_pages(keys::of(keys::kReplicas, dataset));
+    co_await load_from({dataset, 0});
     if (resets == resets_) replica_.mark_loaded(dataset);
     changed_.notify_all();
   };
@@ -230,10 +254,10 @@ Async<> Catalog::load_in_background() {
 }
 
 Async<> Catalog::load_all() {
-  const Time deadline = Clock::now() + kLoadPatience;
+  const Time began = Clock::now();
   while (!started() || !replica_.unloaded().empty()) {
     if (bad_page_) throw Fault(*bad_page_);
-    if (!up_ || Clock::now() > deadline) throw catalog_down();
+    if (!up_ || Clock::now() > std::max(began, pages_came_) + kLoadPatience) throw catalog_down();
     co_await changed_.wait(Clock::now() + kProbeInterval);
   }
 }

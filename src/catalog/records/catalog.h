@@ -52,6 +52,8 @@ class Catalog {
   Async<> load(TimestepKey timestep);
   Async<> load(DatasetId dataset);
   Async<> load_all();
+  // Reads this timestep and its dataset's later ones. They do not count as loaded for that.
+  Async<> load_from(TimestepKey first);
 
   // Etcd::commit, which returns once the replica shows the change.
   Async<std::optional<Revision>> commit(Txn txn);
@@ -66,7 +68,7 @@ class Catalog {
   Async<> probe();
   Async<> cross_check();
   Async<> load_in_background();
-  Async<> load_pages(std::string prefix);
+  Async<> load_pages(KeyRange keys);
   uint64_t request_probe();  // Gives its number.
   Async<bool> await_probe(Time deadline);
   void announce();
@@ -84,6 +86,7 @@ class Catalog {
   std::optional<Fault> bad_page_;  // What keeps the replica from loading, if waiting will not help.
   Time current_at_;
   BootTime current_at_boot_time_;
+  Time pages_came_;
   Time last_progress_;  // Of the watch.
   bool up_ = true, editing_ = false, must_read_ = true;
   bool answers_ = true;  // As up_, but true again as soon as a member has answered a probe.

@@ -27,6 +27,8 @@ class Etcd {
   // Long answers are decoded on `workers`.
   Etcd(const std::vector<std::string>& addresses, const CredentialFiles& files, Link& link, asio::thread_pool& workers);
 
+  asio::thread_pool& workers() const { return workers_; }
+
   // Sees every write that had been acknowledged when it began. Two members agree on the answer.
   Async<Snapshot> read(std::vector<KeyRange> ranges);
   // The revision of keys::kBeacon, likewise, but from one member. 0 if there is none.

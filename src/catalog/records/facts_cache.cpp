@@ -3,9 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstring>
+#include <ranges>
 
 #include "catalog/records/keys.h"
+#include "catalog/records/summary_page.h"
 #include "common/net/parallel.h"
 #include "common/net/time_slice.h"
 
@@ -16,6 +17,13 @@ namespace {
 constexpr uint32_t kPagesPerRead = 32;
 constexpr size_t kReadsAtOnce = 4;
 constexpr Duration kRetryPause = std::chrono::seconds(1);
+constexpr Duration kTrimInterval = std::chrono::milliseconds(500);  // Rankers grow as they are used.
+// A disk that takes longer is raced by the catalog.
+constexpr Duration kDiskPatience = std::chrono::milliseconds(250);
+// Filling the disk leaves the link and the catalog alone for this many times as long as it has used them. It does not
+// rest before the timesteps that a movie is about to show.
+constexpr int kRestPerRead = 2;
+constexpr uint32_t kComingTimesteps = 4;
 // A shorter read shows only the catalog's round trip.
 constexpr size_t kLeastTimedBytes = 64 << 10, kTimingsKept = 4;
 
@@ -25,33 +33,51 @@ size_t bytes_of(const Geometry& geometry) { return geometry.block_count() * (siz
 
 }  // namespace
 
-FactsCache::FactsCache(asio::io_context& loop, asio::thread_pool& workers, Catalog& catalog, size_t limit_bytes)
-    : workers_(workers), catalog_(catalog), limit_bytes_(limit_bytes) {
+size_t FactsCache::Entry::bytes() const { return bytes_of(facts->geometry) + facts->ranker.kept_bytes(); }
+
+FactsCache::FactsCache(asio::io_context& loop, asio::thread_pool& workers, Catalog& catalog, const Room& room)
+    : workers_(workers),
+      catalog_(catalog),
+      limit_bytes_(room.memory_bytes),
+      files_(room.folder, room.disk_bytes, catalog.directory()) {
   catalog.on_edition([this] {
     for (auto next = entries_.begin(); next != entries_.end();) {
       const auto entry = next++;
       if (!catalog_.directory().find(entry->first.dataset)) destroy_on(workers_, entries_.extract(entry));
     }
+    chores_changed_.notify_all();
   });
+  spawn(loop, keep_files());
   spawn(loop, read_ahead());
 }
 
 Async<FactsCache::Facts> FactsCache::get(BlockTable block_table) {
   const TimestepKey key = block_table.key();
+  if (!entries_.contains(key)) co_await load(std::move(block_table));
+  Entry& entry = entries_.at(key);
+  asked_last_ = key;
+  if (std::exchange(entry.used, Clock::now()) == Time()) chores_changed_.notify_all();
+  Facts facts = entry.facts;
+  if (entry.used > trimmed_ + kTrimInterval) make_room(0);
+  co_return facts;
+}
+
+Async<FactsCache::Facts> FactsCache::load(BlockTable block_table) {
+  const TimestepKey key = block_table.key();
   const std::function fetch = [&]() -> Async<> {
-    const Time began = Clock::now();
-    Facts facts = co_await read(block_table);
-    if (bytes_of(facts->geometry) >= kLeastTimedBytes)
-      timings_.push_back({bytes_of(facts->geometry), Clock::now() - began});
-    if (timings_.size() > kTimingsKept) timings_.pop_front();
+    std::vector<Summary> summaries = co_await read(block_table);
+    const auto build = [&]() -> Facts {
+      return std::make_shared<TimestepFacts>(key, block_table.geometry(), block_table.fingerprints().whole(),
+                                             std::move(summaries));
+    };
+    Facts facts = co_await run_on(workers_, build);
     if (!catalog_.directory().find(key.dataset)) throw deleted();
     make_room(bytes_of(facts->geometry));
     entries_[key].facts = std::move(facts);
+    chores_changed_.notify_all();
   };
   while (!entries_.contains(key)) co_await reading_.run_or_join(key, fetch);
-  Entry& entry = entries_.at(key);
-  entry.used = Clock::now();
-  co_return entry.facts;
+  co_return entries_.at(key).facts;
 }
 
 Async<> FactsCache::prefetch(BlockTable block_table) {
@@ -63,11 +89,11 @@ Async<> FactsCache::prefetch(BlockTable block_table) {
 }
 
 bool FactsCache::has_room_for(const BlockTable& block_table) const {
-  return used_bytes() + missing_bytes(block_table) <= limit_bytes_;
+  return missing_bytes(block_table) <= free_bytes() || files_.has_room_for(block_table);
 }
 
 size_t FactsCache::missing_bytes(const BlockTable& block_table) const {
-  return entries_.contains(block_table.key()) ? 0 : bytes_of(block_table.geometry());
+  return is_in_memory(block_table) || files_.has(block_table) ? 0 : bytes_of(block_table.geometry());
 }
 
 Duration FactsCache::time_to_read(size_t bytes) const {
@@ -81,7 +107,16 @@ Duration FactsCache::time_to_read(size_t bytes) const {
   return from_seconds(quickest_s.value_or(0));
 }
 
-Async<FactsCache::Facts> FactsCache::read(BlockTable block_table) {
+Async<std::vector<Summary>> FactsCache::read(BlockTable block_table) {
+  if (!files_.has(block_table)) return read_catalog(std::move(block_table));
+  const std::function attempt = [this, block_table](size_t number) {
+    return number == 0 ? files_.read(block_table) : read_catalog(block_table);
+  };
+  return first_success({2, kDiskPatience, Time::max()}, attempt);
+}
+
+Async<std::vector<Summary>> FactsCache::read_catalog(BlockTable block_table) {
+  const Time began = Clock::now();
   const BlockId blocks = block_table.geometry().block_count();
   const auto allocate = [blocks] { return std::vector<Summary>(blocks); };  // Fresh memory is slow to touch.
   std::vector<Summary> summaries = co_await run_on(workers_, allocate);
@@ -92,48 +127,103 @@ Async<FactsCache::Facts> FactsCache::read(BlockTable block_table) {
     const Snapshot snapshot = co_await catalog_.etcd().read(range);
     const std::vector<KeyValue>& pages = snapshot.ranges.at(0);
     if (pages.size() != end - first) throw deleted();
-    for (uint32_t number = first; number < end; ++number) {
-      const std::string& bytes = pages[number - first].value;
-      if (bytes.size() != page_size(blocks, number) * sizeof(Summary)) throw damaged_record("a page of summaries");
-      std::memcpy(static_cast<void*>(&summaries[size_t{number} * kPageBlocks]), bytes.data(), bytes.size());
-    }
+    const auto unpack = [&] {
+      for (uint32_t number = first; number < end; ++number) {
+        unpack_summaries(pages[number - first].value,
+                         std::span(summaries).subspan(size_t{number} * kPageBlocks, page_size(blocks, number)));
+      }
+    };
+    co_await run_on(workers_, unpack);
   };
   co_await for_each_index((page_count(blocks) + kPagesPerRead - 1) / kPagesPerRead, kReadsAtOnce, read_part);
-  const auto build = [&]() -> Facts {
-    return std::make_shared<TimestepFacts>(block_table.key(), block_table.geometry(),
-                                           block_table.fingerprints().whole(), std::move(summaries));
-  };
-  co_return co_await run_on(workers_, build);
+  if (const size_t bytes = bytes_of(block_table.geometry()); bytes >= kLeastTimedBytes)
+    timings_.push_back({bytes, Clock::now() - began});
+  if (timings_.size() > kTimingsKept) timings_.pop_front();
+  co_return summaries;
+}
+
+bool FactsCache::is_coming(const TimestepKey& key) const {
+  return key.dataset == asked_last_.dataset && key.timestep - asked_last_.timestep <= kComingTimesteps;
+}
+
+// Among ready timesteps. Most wait until the replica is loaded, since repair and the status wait for that.
+const BlockTable* FactsCache::next_where(const std::function<bool(const BlockTable&)>& is_due) const {
+  const auto& all = catalog_.replica().block_tables();
+  const bool is_loaded = catalog_.replica().unloaded().empty();
+  const auto middle = all.lower_bound(asked_last_);
+  for (const auto& part : {std::ranges::subrange(middle, all.end()), std::ranges::subrange(all.begin(), middle)}) {
+    for (const auto& [key, block_table] : part) {
+      if ((is_loaded || is_coming(key)) && block_table.is_complete() && is_due(block_table)) return &block_table;
+    }
+  }
+  return nullptr;
 }
 
 Async<> FactsCache::read_ahead() {
   while (true) {
-    const auto& block_tables = catalog_.replica().block_tables();
-    const size_t room = limit_bytes_ - std::min(limit_bytes_, used_bytes());
-    const auto next = std::ranges::find_if(block_tables, [&](const auto& entry) {
-      return entry.second.is_complete() && !entries_.contains(entry.first) && bytes_of(entry.second.geometry()) <= room;
-    });
-    if (next == block_tables.end()) {
+    const size_t room = free_bytes();
+    const BlockTable* next =
+        next_where([&](const BlockTable& table) { return bytes_of(table.geometry()) <= room && !is_in_memory(table); });
+    if (next == nullptr) {
       co_await catalog_.changed().wait();
       continue;
     }
-    const TimestepKey key = next->first;
-    co_await prefetch(next->second);
-    if (!entries_.contains(key)) co_await sleep_for(kRetryPause);
+    try {
+      co_await load(*next);
+      continue;
+    } catch (const Fault& fault) {
+      spdlog::warn("reading summaries: {}", fault.what());
+    }
+    co_await sleep_for(kRetryPause);
   }
 }
 
-size_t FactsCache::used_bytes() const {
-  size_t bytes = 0;
-  for (const auto& [key, entry] : entries_) bytes += bytes_of(entry.facts->geometry);
+Async<> FactsCache::keep_files() {
+  co_await files_.open();
+  Revision swept = 0;
+  for (Time rested;;) {
+    if (std::exchange(swept, catalog_.directory().edition) != catalog_.directory().edition)
+      co_await files_.remove_deleted();
+    const bool is_resting = Clock::now() < rested;
+    const BlockTable* next = next_where([&](const BlockTable& table) {
+      return !files_.has(table) && (!is_resting || is_coming(table.key()) || is_in_memory(table)) &&
+             files_.has_room_for(table);
+    });
+    if (next == nullptr) {
+      co_await chores_changed_.wait(is_resting ? rested : Clock::now() + kRetryPause);
+      continue;
+    }
+    try {
+      const Time began = Clock::now();
+      Facts facts = co_await load(*next);
+      rested = std::max(rested, Clock::now() + kRestPerRead * (Clock::now() - began));
+      co_await files_.write(facts);
+      destroy_on(workers_, std::move(facts));
+      continue;
+    } catch (const Fault& fault) {
+      spdlog::warn("reading summaries: {}", fault.what());
+    }
+    co_await sleep_for(kRetryPause);
+  }
+}
+
+size_t FactsCache::free_bytes() const {
+  size_t bytes = limit_bytes_;
+  for (const auto& [key, entry] : entries_) bytes -= std::min(bytes, entry.bytes());
   return bytes;
 }
 
 void FactsCache::make_room(size_t bytes) {
-  while (!entries_.empty() && used_bytes() + bytes > limit_bytes_) {
-    const auto oldest = std::ranges::min_element(entries_, {}, [](const auto& entry) { return entry.second.used; });
-    destroy_on(workers_, entries_.extract(oldest));
+  std::vector<std::pair<Time, TimestepKey>> by_use;
+  by_use.reserve(entries_.size());
+  for (const auto& [key, entry] : entries_) by_use.emplace_back(entry.used, key);
+  std::ranges::sort(by_use, std::greater());
+  for (const auto& [used, key] : by_use) {
+    const bool is_first = bytes == 0;  // Frames need one, however large.
+    bytes += entries_.at(key).bytes();
+    if (bytes > limit_bytes_ && !is_first) destroy_on(workers_, entries_.extract(key));
   }
+  trimmed_ = Clock::now();
 }
 
 }  // namespace dlvr

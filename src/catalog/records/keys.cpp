@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <sstream>
 
 namespace dlvr::keys {
@@ -24,11 +25,15 @@ std::optional<DatasetId> parse_dataset(const std::string& table, const std::stri
 
 std::optional<Page> parse_page(const std::string& table, const std::string& key) {
   if (!key.starts_with(table)) return std::nullopt;
-  std::istringstream text(key.substr(table.size()));
+  std::string_view rest = std::string_view(key).substr(table.size());
+  const auto take = [&rest](auto& number, int base) {
+    const auto [end, error] = std::from_chars(rest.begin(), rest.end(), number, base);
+    rest.remove_prefix(std::min<size_t>(end - rest.begin() + 1, rest.size()));
+    return error == std::errc();
+  };
   Page page;
-  char slash = 0;
-  text >> std::hex >> page.of.dataset >> slash >> std::dec >> page.of.timestep >> slash >> page.number;
-  return text ? std::optional(page) : std::nullopt;
+  const bool is_whole = take(page.of.dataset, 16) && take(page.of.timestep, 10) && take(page.number, 10);
+  return is_whole ? std::optional(page) : std::nullopt;
 }
 
 }  // namespace dlvr::keys

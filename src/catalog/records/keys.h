@@ -50,6 +50,9 @@ inline const std::string kReplicas = kLive + "homes/";             // record::Ho
 inline const std::string kSummaries = "dlvr/1/stored/summaries/";  // The bytes of each block's Summary.
 inline const std::string kLayouts = "dlvr/1/stored/layout/";       // record::Layout
 
+// + "DATASET/": so many of its first timesteps are ready, or more, in decimal. See ready_marks.h.
+inline const std::string kReady = "dlvr/1/stored/ready/";
+
 // Empty. A user's change puts it under a short lease: see gateway/access/timely_edit.h.
 inline const std::string kInTime = "dlvr/1/stored/in-time";
 

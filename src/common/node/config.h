@@ -43,8 +43,9 @@ struct NodeConfig {
     std::filesystem::path tls_certificate, tls_key;
     std::filesystem::path admin_token_file;  // Holds a token with admin rights and no per-user limits.
     std::vector<std::string> urls;           // Of all the gateways that were known when this file was written.
-    int64_t summaries_mb = 2048;             // For the summaries of ready timesteps, which frames are scored by.
     int64_t recent_frames_mb = 128;          // For pictures that equal requests can have. 0: requests share nothing.
+    int64_t summaries_mb = 512;              // For the summaries of ready timesteps, which frames are scored by.
+    int64_t summaries_disk_mb = 16384;       // For their copies in `data_dir`.
     double link_mbit = 0;                    // The most to plan for, whatever is measured. 0: no limit.
   } gateway;
 
@@ -117,6 +118,7 @@ void for_each_key(Config& config, Visit visit) {
   visit("gateway.urls", config.gateway.urls);
   visit("gateway.summaries_mb", config.gateway.summaries_mb);
   visit("gateway.recent_frames_mb", config.gateway.recent_frames_mb);
+  visit("gateway.summaries_disk_mb", config.gateway.summaries_disk_mb);
   visit("gateway.link_mbit", config.gateway.link_mbit);
   visit("catalog.endpoints", config.catalog.endpoints);
   visit("catalog.peers", config.catalog.peers);

@@ -4,6 +4,7 @@
 
 #include "catalog/records/families.h"
 #include "catalog/records/keys.h"
+#include "catalog/records/ready_marks.h"
 #include "common/base/secret.h"
 #include "common/protocol/appendix.h"
 #include "gateway/access/timely_edit.h"
@@ -93,9 +94,8 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
 }
 
 Async<DatasetState> state_of(Context& context, DatasetPtr dataset) {
-  const Replica& replica = context.catalog.replica();
-  if (!replica.is_loaded(dataset->id)) co_await context.catalog.load_all();
-  co_return DatasetState{dataset->description, dataset->id, replica.ready_timesteps(dataset->id)};
+  std::vector<uint32_t> ready = co_await ready_timesteps(context.catalog, dataset->id);
+  co_return DatasetState{dataset->description, dataset->id, std::move(ready)};
 }
 
 Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, Permit permit) {
@@ -117,7 +117,7 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
     if (!dataset || !directory.find(dataset->id)) return std::nullopt;
     permit.require_for(keys::kDatasets + name, directory);
     txn.deletes.push_back({keys::kDatasets + name});
-    for (const std::string& table : {keys::kReplicas, keys::kSummaries, keys::kLayouts}) {
+    for (const std::string& table : {keys::kReplicas, keys::kSummaries, keys::kLayouts, keys::kReady}) {
       txn.deletes.push_back(KeyRange::under(keys::of(table, dataset->id)));
     }
     txn.puts.push_back({keys::of(keys::kDeleted, dataset->id)});

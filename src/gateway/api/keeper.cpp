@@ -44,6 +44,11 @@ NoTime no_time_for_catalog(FrameLimit frame) {
   return NoTime(std::clamp(2 * frame.limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
 }
 
+FactsCache::Room room_for_summaries(const NodeConfig& config) {
+  return {static_cast<size_t>(config.gateway.summaries_mb) << 20, config.data_dir / "summaries-1",
+          static_cast<uint64_t>(config.gateway.summaries_disk_mb) << 20};
+}
+
 // Nothing if `work` has not ended by then. It runs on, and so must own what it captures.
 template <class Result>
 Async<std::optional<Result>> result_by(Time deadline, std::function<Async<Result>(size_t)> work) {
@@ -61,7 +66,7 @@ Async<std::optional<Result>> result_by(Time deadline, std::function<Async<Result
 struct Keeper::Parts {
   Parts(Node& node, asio::thread_pool& workers)
       : context(node, workers, bulk_threads()),
-        facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
+        facts(node.loop(), workers, context.catalog, room_for_summaries(node.config())),
         memory(context),
         session(context, memory),
         lease(context, session),
@@ -100,12 +105,21 @@ struct Keeper::Parts {
     return ready.empty() ? 0 : ready.front();
   }
 
-  bool needs_catalog(const DatasetEntry& dataset, std::optional<uint32_t> timestep) const {
+  bool knows_first_ready(DatasetId dataset) const {
+    const BlockTable* first = context.catalog.replica().find({dataset, 0});
+    return context.catalog.replica().is_loaded(dataset) || (first != nullptr && first->is_complete());
+  }
+
+  // The furthest that a frame has to go for its timestep.
+  enum class Source { memory, disk, catalog };
+  Source source_of(const DatasetEntry& dataset, std::optional<uint32_t> timestep) const {
     const Replica& replica = context.catalog.replica();
-    if (!timestep && !replica.is_loaded(dataset.id)) return true;
+    if (!timestep && !knows_first_ready(dataset.id)) return Source::catalog;
     const TimestepKey key{dataset.id, or_first_ready(timestep, dataset.id)};
     const BlockTable* block_table = replica.find(key);
-    return block_table && block_table->is_complete() ? facts.missing_bytes(*block_table) > 0 : !replica.is_loaded(key);
+    if (!block_table || !block_table->is_complete()) return replica.is_loaded(key) ? Source::memory : Source::catalog;
+    if (facts.is_in_memory(*block_table)) return Source::memory;
+    return facts.missing_bytes(*block_table) > 0 ? Source::catalog : Source::disk;
   }
 
   // After a stall, blocks may have left all the holders that the replica has for them. A patient frame makes do with
@@ -151,13 +165,14 @@ struct Keeper::Parts {
       co_await lease.require();
     }
     const DatasetPtr dataset = context.known_dataset(name, timestep.value_or(0));
-    if (!frame || !needs_catalog(*dataset, timestep)) co_return co_await read_timestep(dataset, timestep);
+    const Source source = source_of(*dataset, timestep);
+    if (!frame || source == Source::memory) co_return co_await read_timestep(dataset, timestep);
     const std::function read = [this, dataset, timestep](size_t) { return read_timestep(dataset, timestep); };
     const Time verdict = frame->arrived + kFramePatience;
-    bool can_outwait = frame->limit_ms >= kPatientLimitMs && context.etcd.heard() + kLongestElection > frame->arrived;
+    bool can_outwait = source == Source::catalog && frame->limit_ms >= kPatientLimitMs && context.etcd.heard() + kLongestElection > frame->arrived;
     if (can_outwait) can_outwait = !co_await context.etcd.is_majority_silent(verdict);
     std::optional<ReadyTimestep> ready = co_await result_by(verdict, read);
-    if (!ready && (can_outwait || context.etcd.heard() > frame->arrived)) {
+    if (!ready && (can_outwait || source_of(*dataset, timestep) != Source::catalog || context.etcd.heard() > frame->arrived)) {
       ready = co_await result_by(frame->arrived + std::chrono::milliseconds(frame->limit_ms), read);
     }
     if (!ready) throw no_time_for_catalog(*frame);
@@ -195,7 +210,8 @@ struct Keeper::Parts {
   }
 
   Async<ReadyTimestep> read_timestep(DatasetPtr dataset, std::optional<uint32_t> timestep) {
-    if (!timestep) co_await context.catalog.load(dataset->id);
+    if (!timestep) co_await context.block_table(dataset, 0);
+    if (!timestep && !knows_first_ready(dataset->id)) co_await context.catalog.load(dataset->id);
     const BlockTable block_table = co_await context.block_table(dataset, or_first_ready(timestep, dataset->id));
     if (!block_table.is_complete()) {
       throw context.denial({FaultKind::conflict, "not_ready",
@@ -234,8 +250,10 @@ Keeper::Keeper(Node& node, asio::thread_pool& workers, std::function<double()> l
   node.add_health_check([this] { return parts_->lease.is_valid() ? "" : parts_->lease.trouble(); });
   add_status_metrics(parts_->context);
   spawn(node.loop(), end_drains_of_earlier_releases(parts_->context, parts_->revocations));
-  node.metrics().gauge("dlvr_timesteps_in_memory", "Ready timesteps that frames can use without the catalog.",
-                       [this] { return parts_->facts.size(); });
+  node.metrics().gauge("dlvr_timesteps_in_memory", "Ready timesteps whose summaries are in memory.",
+                       [this] { return parts_->facts.count_in_memory(); });
+  node.metrics().gauge("dlvr_timesteps_on_disk", "Ready timesteps whose summaries are on this gateway's disk.",
+                       [this] { return parts_->facts.count_on_disk(); });
 }
 
 Keeper::~Keeper() = default;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "catalog/records/ready_marks.h"
 #include "catalog/records/recovering.h"
 #include "catalog/records/scrub.h"
 #include "common/net/grant.h"
@@ -27,6 +28,7 @@ Context::Context(Node& node, asio::thread_pool& prompt_workers, asio::thread_poo
       roster(node, catalog),
       notes(node, catalog, roster, [this] { return directs(); }) {
   spawn(node.loop(), scrub_catalog(catalog, members, [this] { return directs(); }));
+  spawn(node.loop(), keep_ready_marks(catalog, [this] { return directs(); }));
 }
 
 Async<DatasetPtr> Context::find_dataset(std::string name) { return find_dataset(std::move(name), 0); }

@@ -1,6 +1,7 @@
 #include "image/score/ranking.h"
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <list>
 #include <mutex>
@@ -157,6 +158,7 @@ struct Ranker::State {
   const std::span<const Summary> summaries;
   std::mutex mutex;
   std::list<std::shared_ptr<const Looks>> recent;  // The newest first.
+  std::atomic<size_t> recent_bytes = 0;
 };
 
 std::shared_ptr<const Looks> Ranker::State::looks_under(const View& view) {
@@ -178,6 +180,7 @@ std::shared_ptr<const Looks> Ranker::State::looks_under(const View& view) {
     bytes -= recent.back()->bytes();
     recent.pop_back();
   }
+  recent_bytes = bytes;
   return looks;
 }
 
@@ -186,6 +189,8 @@ Ranker::Ranker(const Geometry& geometry, std::span<const Summary> summaries) : s
 }
 
 Ranker::~Ranker() = default;
+
+size_t Ranker::kept_bytes() const { return state_->recent_bytes; }
 
 Ranking Ranker::rank(const View& view) const {
   const Geometry& geometry = state_->geometry;

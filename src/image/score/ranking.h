@@ -38,6 +38,8 @@ class Ranker {
   ~Ranker();
 
   Ranking rank(const View& view) const;
+  // What it keeps for the transfer functions that it has met lately.
+  size_t kept_bytes() const;
 
  private:
   struct State;
