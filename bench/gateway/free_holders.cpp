@@ -6,6 +6,7 @@
 #include "common/base/secret.h"
 #include "common/net/fleet.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/region_wire.h"
 #include "common/protocol/report_wire.h"
 #include "image/composite/codec.h"
 #include "image/composite/packed_stripe.h"
@@ -67,9 +68,7 @@ class FreeHolder {
     load_.link_bytes_per_s = 12.5e6;
     for (BrickTag tag = 0; tag < LargeBricks::kMostListed; ++tag) load_.bricks.warm.push_back(scramble(++bricks_read_));
     endpoint_.on_accept([this, &machine](const ConnectionPtr& gateway) {
-      wire::Regions regions;
-      for (const RegionKey& region : machine.regions) *regions.add_added() = to_wire(region);
-      (gateway_ = gateway)->send(regions);
+      (gateway_ = gateway)->send(announcement_of(machine.regions));
       spawn(endpoint_.loop(), beat());
     });
     Router& router = endpoint_.router();

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path += [str(Path(__file__).parents[2] / folder) for folder in ("tests/cluster", "bench/catalog")]
-from measure import found_lone_member, memory_mb
+from measure import FOG, found_lone_member, memory_mb
 
 from harness import DLVR, Cluster, Json, Node, temporary_cluster, wait_for
 
@@ -92,6 +92,11 @@ def events(cluster: Cluster, tell: Callable[[str], None], holders: int) -> dict[
     def reduce(kind: str, **request: object) -> Action:
         return lambda: call("POST", "/v1/reductions", {"kind": kind, "dataset": "field1", **request})
 
+    def draw() -> None:
+        """Stand-ins draw nothing, so each frame is planned, sent and given up."""
+        for timestep in range(4):
+            call("POST", "/v1/frames", {"dataset": "field1", "timestep": timestep, "transfer": FOG})
+
     def drain() -> None:
         call("PUT", "/v1/holders/stand-in1/drain")
         call("POST", "/v1/holders/stand-in1/drain/check")
@@ -116,6 +121,7 @@ def events(cluster: Cluster, tell: Callable[[str], None], holders: int) -> dict[
         "it checks every disk": await_audits,
         "nothing happens": lambda: None,
         "status, datasets, a token made and revoked": administer,
+        "it plans frames of four timesteps": draw,
         "it reduces a timestep to statistics": reduce("statistics"),
         "it reduces one to a phase plot of 256²": reduce("histogram", weight="field1", bins=[PHASE_AXIS] * 2),
         "it reduces one to a projection at level 3": reduce("projection", level=3),

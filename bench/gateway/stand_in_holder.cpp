@@ -5,6 +5,7 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "common/protocol/lost_tokens.pb.h"
+#include "common/protocol/region_wire.h"
 #include "common/reduction/columns.h"
 #include "common/reduction/totals.h"
 
@@ -49,9 +50,7 @@ void StandInHolder::serve(Answer answer, Duration work) {
 StandInHolder::StandInHolder(asio::io_context& loop, const Credentials& credentials, const std::string& gateway)
     : endpoint_(loop, credentials), lines_(endpoint_, {gateway}) {
   endpoint_.on_accept([this](const ConnectionPtr& gateway) {
-    wire::Regions all;
-    for (const RegionKey& region : regions) *all.add_added() = to_wire(region);
-    (gateway_ = gateway)->send(all);
+    (gateway_ = gateway)->send(announcement_of(regions));
     spawn(endpoint_.loop(), beat(gateway));
   });
   serve_blocks();
@@ -165,9 +164,7 @@ wire::Inventory StandInHolder::inventory(const wire::TakeInventory& request) {
 
 wire::Stored StandInHolder::add_region(const wire::RegionKey& region) {
   regions.push_back(from_wire(region));
-  wire::Regions change;
-  *change.add_added() = region;
-  gateway_->send(change);
+  gateway_->send(announcement_of({&regions.back(), 1}));
   return {};
 }
 
@@ -176,13 +173,13 @@ wire::Stored StandInHolder::drop(const wire::DropData& request) {
   for (const BlockKey& key : from_wire(request.blocks())) std::erase(blocks[key.of], key.block);
   if (!request.datasets().empty()) std::erase_if(blocks, [&](const auto& entry) { return is_deleted(entry.first); });
   const std::vector<RegionKey> named = from_wire(request.regions());
-  wire::Regions change;
+  std::vector<RegionKey> gone;
   std::erase_if(regions, [&](const RegionKey& region) {
     const bool goes = is_deleted(region.of) || std::ranges::count(named, region) > 0;
-    if (goes) *change.add_removed() = to_wire(region);
+    if (goes) gone.push_back(region);
     return goes;
   });
-  if (!change.removed().empty()) gateway_->send(change);
+  if (!gone.empty()) gateway_->send(announcement_of({}, gone));
   wire::Stored stored;
   stored.set_room_bytes(kRoomBytes);
   return stored;

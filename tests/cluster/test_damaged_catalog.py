@@ -130,6 +130,8 @@ def test_a_gateway_that_has_only_a_damaged_record_refuses(start_cluster: StartCl
     member = cluster.catalog[0]
     ((key, page),) = records(member, HOMES if part == "fingerprint" else SUMMARIES).items()
     gateway.kill()
+    for good_copy in gateway.dir.glob("summaries-1/*"):
+        good_copy.unlink()
 
     def is_flipped() -> bool:
         """Any write of etcd's may move the page, and put another record in its place."""

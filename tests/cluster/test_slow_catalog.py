@@ -42,7 +42,7 @@ def test_a_frame_is_refused_at_once_if_summaries_have_been_slower_than_its_limit
     answer = Relay.answer
 
     def answer_narrowly(self: Relay, status: int, body: bytes) -> None:
-        if len(body) < 50_000:
+        if len(body) < 35_000:
             return answer(self, status, body)
         self.send_response_only(status)
         self.send_header("Content-Length", str(len(body)))

@@ -60,10 +60,12 @@ Async<> Catalog::read_directory() {
   Snapshot snapshot = co_await etcd_.read(wanted);
   std::vector<KeyValue>& records = snapshot.ranges.at(0);
   std::ranges::move(snapshot.ranges.at(1), std::back_inserter(records));
+  TimeSlice slice;
   if (!replica_.is_continued_by(records)) {
     etcd_.note_restored();
     throw catalog_down();
   }
+  co_await slice.yield_if_spent();
   replica_.reset(records, snapshot.revision);
   ++resets_;
   must_read_ = false;
@@ -74,10 +76,16 @@ Async<> Catalog::follow() {
   const KeyRange live = KeyRange::under(keys::kLive);
   const std::function apply = [this](std::vector<KeyValue> changes) {
     if (must_read_) return false;
+    const auto is_deletion = [](const KeyValue& change) {
+      return change.deleted && change.key.starts_with(keys::kDatasets);
+    };
+    std::vector<BlockTable> before;  // So that a deleted dataset's are not freed on the loop.
+    if (std::ranges::any_of(changes, is_deletion)) before = replica_.all_block_tables();
     if (!replica_.follow(changes)) {
       spdlog::warn("the catalog has left out some changes, so it is read again");
       return false;
     }
+    if (!before.empty()) destroy_on(etcd_.workers(), std::pair(std::move(before), std::move(changes)));
     announce();
     return true;
   };

@@ -54,7 +54,8 @@ bool SummaryFiles::has(const BlockTable& block_table) const {
 
 bool SummaryFiles::has_room_for(const BlockTable& block_table) const {
   const auto old = files_.find(block_table.key());
-  const uint64_t after = used_bytes_ + bytes_for(block_table.geometry()) - (old == files_.end() ? 0 : old->second.bytes);
+  const uint64_t after =
+      used_bytes_ + bytes_for(block_table.geometry()) - (old == files_.end() ? 0 : old->second.bytes);
   return after <= std::min(limit_bytes_, (used_bytes_ + free_bytes_) / 4) && Clock::now() >= resting_until_;
 }
 

@@ -63,7 +63,7 @@ struct Coding {
   bool follows_block_before = false;
   uint8_t centre = 0;
   int low_bits = kAllZero;
-  int length = 0;  // In bits.
+  int length = 0;   // In bits.
   Column misses{};  // 0, -1, 1, -2 and so on, counted from 0.
 };
 

@@ -13,8 +13,8 @@
 #include "common/net/silence.h"
 #include "common/net/tcp.h"
 #include "common/net/time_slice.h"
-#include "common/protocol/copy.h"
 #include "common/protocol/net.pb.h"
+#include "common/protocol/region_wire.h"
 #include "common/volume/region_map.h"
 
 namespace dlvr {
@@ -59,12 +59,6 @@ using MemberPtr = std::shared_ptr<Member>;
 
 void tell(const std::vector<Fleet::Observer>& observers, const FleetMember& member) {
   for (const auto& observer : observers) observer(member);
-}
-
-std::vector<RegionKey> sorted_keys(const google::protobuf::RepeatedPtrField<wire::RegionKey>& messages) {
-  std::vector<RegionKey> keys = from_wire(messages);
-  std::ranges::sort(keys);
-  return keys;
 }
 
 }  // namespace
@@ -319,8 +313,8 @@ struct Fleet::State {
             bricks.apply(*change);
             return Step();
           } else if (auto* announcement = dynamic_cast<wire::Regions*>(&message)) {
-            return [this, id = member.id, added = sorted_keys(announcement->added()),
-                    removed = sorted_keys(announcement->removed())] { regions->announce(id, added, removed); };
+            return [this, id = member.id, added = from_wire(announcement->added()),
+                    removed = from_wire(announcement->removed())] { regions->announce(id, added, removed); };
           } else {
             return std::nullopt;
           }
@@ -385,7 +379,9 @@ void Fleet::set_member(HolderId id, const std::string& name, const std::string& 
   state_->by_id.resize(std::max<size_t>(state_->by_id.size(), id + 1));
   state_->by_id[id] = member.get();
   member->since = Clock::now();
-  spawn(state_->endpoint.loop(), state_->dial_after({}, member));
+  ++member->dials;
+  if (state_->to_dial.empty()) asio::post(state_->endpoint.loop(), [this] { state_->start_dials(); });
+  state_->to_dial.push_back(member);
   tell(state_->liveness_observers, *member);
   if (auto waiting = state_->awaited.extract(name)) waiting.mapped().notify_all();
 }

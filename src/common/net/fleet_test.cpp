@@ -8,7 +8,7 @@
 #include "common/net/io_threads.h"
 #include "common/net/silence.h"
 #include "common/net/test_network.h"
-#include "common/protocol/convert.h"
+#include "common/protocol/region_wire.h"
 #include "common/volume/region_map.h"
 
 namespace dlvr {
@@ -32,9 +32,7 @@ class FleetTest : public TestNetwork {
     const std::string name = "h" + std::to_string(id);
     Endpoint& holder = add(Identity{name, Role::holder, "g1"});
     holder.on_accept([this](const ConnectionPtr& gateway) {
-      wire::Regions regions;
-      *regions.add_added() = to_wire(region_);
-      gateway->send(regions);
+      gateway->send(announcement_of({&region_, 1}));
       spawn(loop_, send_heartbeats(gateway));
     });
     fleet_.set_member(id, name, "g1", holder.listen("127.0.0.1:0", Role::gateway));

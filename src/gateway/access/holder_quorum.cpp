@@ -25,10 +25,11 @@ Async<> ask(Roster& roster, HolderId holder, std::shared_ptr<const Poll> poll) {
 
 }  // namespace
 
-void trade_revocations(Context& context, const std::set<HolderId>& holders, wire::TradeRevocations request,
-                       Duration timeout, std::function<void(HolderId, const wire::RecentRevocations&)> answered) {
+void trade_revocations(Context& context, Witnesses holders, wire::TradeRevocations request, Duration timeout,
+                       std::function<void(HolderId, const wire::RecentRevocations&)> answered) {
   const auto poll = std::make_shared<const Poll>(std::move(request), timeout, std::move(answered));
-  spawn_each(context.node.loop(), holders, [&context, poll](HolderId id) { return ask(context.roster, id, poll); });
+  spawn_each(context.node.loop(), std::move(holders),
+             [&context, poll](HolderId id) { return ask(context.roster, id, poll); });
 }
 
 }  // namespace dlvr

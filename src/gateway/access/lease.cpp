@@ -52,7 +52,7 @@ Async<> Lease::keep() {
 
 void Lease::ask_witnesses() {
   const auto round = std::make_shared<LeaseState::Round>(BootClock::now(), session_.possible_witnesses());
-  std::set<HolderId> asked;
+  Witnesses asked;
   for (const Witnesses& list : round->lists) asked.insert(list.begin(), list.end());
   wire::TradeRevocations request;
   request.set_renewing(session_.id());

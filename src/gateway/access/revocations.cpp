@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
-#include "common/net/parallel.h"
+#include "common/net/time_slice.h"
 #include "gateway/access/holder_quorum.h"
 #include "gateway/access/lease.h"
 #include "gateway/access/revoking.h"
@@ -62,9 +62,8 @@ Revocations::Revocations(Context& context, const Session& session) : context_(co
     record::Revocation nothing;
     nothing.set_id(session_.catalog_id());
     greeting_ = sign(nothing);
-    const std::vector<const FleetMember*> members = context_.node.fleet().members();
-    const auto greet_one = [this, members](size_t n) -> Async<> { co_return greet(members[n]->id); };
-    spawn(context_.node.loop(), for_each_index(members.size(), members.size(), greet_one));
+    const auto greet_one = [this](const FleetMember* member) -> Async<> { co_return greet(member->id); };
+    spawn_each(context_.node.loop(), context_.node.fleet().members(), greet_one);
   });
   spawn(context.node.loop(), keep_settling());
   spawn(context.node.loop(), keep_spreading());
@@ -179,7 +178,7 @@ void Revocations::spread() {
 
   const auto posts = std::make_shared<std::vector<Post>>();
   wire::TradeRevocations request;
-  std::set<HolderId> asked;
+  Witnesses asked;
   for (const auto& [key, pending] : pending_) {
     Post& post = posts->emplace_back(key, witnesses_for(context_.catalog.directory().revocations.at(key)));
     std::erase(post.lists, Witnesses());  // With none, only the catalog can renew a lease.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include <map>
 #include <optional>
 #include <set>
@@ -10,7 +12,7 @@
 
 namespace dlvr {
 
-using Witnesses = std::set<HolderId>;
+using Witnesses = boost::container::flat_set<HolderId>;  // Whole ones are made at each change of the catalog.
 
 Witnesses witnesses_of(const record::Session& session);
 

@@ -212,8 +212,10 @@ void Session::plan_start(const Directory& directory, Txn& txn) const {
 
 void Session::plan_roll_call(const Directory& directory, Txn& txn) const {
   const Witnesses present = present_holders();
-  Witnesses up = present;
-  std::erase_if(up, [this](HolderId id) { return context_.roster.find(id)->has_failed(); });
+  Witnesses up;
+  for (const HolderId id : present) {
+    if (!context_.roster.find(id)->has_failed()) up.insert(id);
+  }
   end_sessions(directory, txn, [&](const std::string& id, const record::Session& session) {
     if (is_from_this_place(session) || !roll_call_.is_due(id, Clock::now())) return false;
     const Witnesses listed = witnesses_of(session);

@@ -169,10 +169,12 @@ struct Keeper::Parts {
     if (!frame || source == Source::memory) co_return co_await read_timestep(dataset, timestep);
     const std::function read = [this, dataset, timestep](size_t) { return read_timestep(dataset, timestep); };
     const Time verdict = frame->arrived + kFramePatience;
-    bool can_outwait = source == Source::catalog && frame->limit_ms >= kPatientLimitMs && context.etcd.heard() + kLongestElection > frame->arrived;
+    bool can_outwait = source == Source::catalog && frame->limit_ms >= kPatientLimitMs &&
+                       context.etcd.heard() + kLongestElection > frame->arrived;
     if (can_outwait) can_outwait = !co_await context.etcd.is_majority_silent(verdict);
     std::optional<ReadyTimestep> ready = co_await result_by(verdict, read);
-    if (!ready && (can_outwait || source_of(*dataset, timestep) != Source::catalog || context.etcd.heard() > frame->arrived)) {
+    if (!ready &&
+        (can_outwait || source_of(*dataset, timestep) != Source::catalog || context.etcd.heard() > frame->arrived)) {
       ready = co_await result_by(frame->arrived + std::chrono::milliseconds(frame->limit_ms), read);
     }
     if (!ready) throw no_time_for_catalog(*frame);

@@ -58,16 +58,18 @@ void NoteSender::follow_directory() {
   // A recovery may have revived a dataset.
   if (std::exchange(recovered_, directory.recovered_revision) != recovered_) noted_.clear();
   times_digests_.clear();
-  wire::HolderList holders;
+  // Encoded lists can be joined, so one entry serves for all.
+  wire::HolderList one;
+  wire::HolderList::Holder& holder = *one.add_holders();
+  holders_.clear();
   for (const auto& [name, record] : directory.holders) {
-    wire::HolderList::Holder& holder = *holders.add_holders();
     holder.set_name(name);
     holder.set_group(record.group());
     holder.set_address(record.address());
     holder.set_draining(record.draining());
     holder.set_emptying(record.draining() && !is_released(record));
+    one.AppendToString(&holders_);
   }
-  holders_ = holders.SerializeAsString();
   holders_digest_ = checksum_of(holders_);
 }
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "common/net/time_slice.h"
 #include "gateway/cluster/certificates.h"
 #include "gateway/placement/census.h"
 
@@ -102,6 +103,10 @@ Async<ClusterStatus> cluster_status(Context& context) {
   const std::map<HolderId, Holding> holdings = co_await run_on(context.workers, count);
   const RepairStatus repair = co_await repair_status(context);
 
+  TimeSlice slice;
+  std::map<std::string, int64_t> expiries = certificate_expiries(context);
+  co_await slice.yield_if_spent();
+
   const Directory& directory = context.catalog.directory();
   ClusterStatus status{.catalog_up = context.catalog.is_up(),
                        .catalog_members = context.members.states(),
@@ -113,7 +118,7 @@ Async<ClusterStatus> cluster_status(Context& context) {
   status.catalog_room = {context.room.used_bytes(), context.room.limit_bytes(), context.room.is_full()};
   status.datasets_by_name = datasets_by_name(context);
   status.policy = policy_of(context.node.config());
-  status.certificates_expire = certificate_expiries(context);
+  status.certificates_expire = std::move(expiries);
   status.gateways_by_name = directory.gateway_urls;
   for (const auto& [name, url] : directory.gateway_urls) {
     if (!url.empty()) status.gateways.push_back(url);
@@ -125,6 +130,7 @@ Async<ClusterStatus> cluster_status(Context& context) {
                               holdings.contains(id) ? holdings.at(id).copies : 0, member.is_part_time(),
                               to_seconds(member.grace(context.grace_periods()))});
   }
+  co_await slice.yield_if_spent();
   co_return status;
 }
 

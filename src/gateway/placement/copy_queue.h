@@ -25,8 +25,11 @@ class CopyBacklog {
  private:
   friend class CopyQueue;
 
+  CopyJob take(size_t number);
+
   std::vector<std::optional<CopyJob>> jobs_;      // Empty once it has begun, or has been called off.
   std::vector<std::vector<uint32_t>> involving_;  // By holder: the jobs that it is the target or a source of.
+  std::vector<int> only_source_of_;               // By holder: how many of the jobs that wait.
 };
 
 class CopyQueue {
@@ -34,10 +37,21 @@ class CopyQueue {
   // Its first source is the one to ask.
   using Running = std::list<CopyJob>::const_iterator;
 
+  // It may be read and freed on another thread, and holds until the next one is taken.
+  class Snapshot {
+   public:
+    std::vector<CopyJob> running() const;
+
+   private:
+    friend class CopyQueue;
+    std::vector<const CopyJob*> running_;
+    std::pair<std::list<CopyJob>, std::set<CubeKey>> to_free_;
+  };
+
   const std::list<CopyJob>& running() const { return running_; }
 
   // Call it when the view for a plan is taken. That plan's jobs for cubes that begin from now on are left out.
-  void note_view_taken() { begun_since_view_.clear(); }
+  Snapshot take_snapshot();
   // Gives the old one.
   CopyBacklog replace(CopyBacklog backlog);
   size_t backlog_size() const { return backlog_.size(); }
@@ -48,7 +62,7 @@ class CopyQueue {
   // none that waits for that one will begin.
   std::vector<Running> release(Running job, std::optional<Duration> took);
   // After release(), once the record shows the outcome.
-  void end(Running job) { running_.erase(job); }
+  void end(Running job) { ended_.splice(ended_.end(), running_, job); }
 
  private:
   // A target's link rests while a job dials, is checked and is synced, unless other jobs fill it. More jobs than that
@@ -58,14 +72,19 @@ class CopyQueue {
   struct Links {
     int receiving = 0, sending = 0;  // Jobs.
     int window = kFewestJobs;        // How many it may receive at once.
+    double bytes_per_s = 0;          // What it has lately been seen to send. 0 until then.
   };
 
   void count(const CopyJob& job, int sign);
+  void note_pace(const CopyJob& job, Duration took);
+  int claims_on(HolderId source) const;
+  double time_to_send(HolderId source) const;
 
   CopyBacklog backlog_;
-  std::list<CopyJob> running_;
+  std::list<CopyJob> running_, ended_;  // The snapshot may point into both.
   std::set<CubeKey> begun_since_view_;
   std::vector<Links> links_;  // By holder.
+  double usual_bytes_per_s_ = 0;
 };
 
 }  // namespace dlvr

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "gateway/placement/fills.h"
 #include "gateway/placement/test_links.h"
@@ -62,36 +61,50 @@ TEST(Copying, RepairsASiteThoughJobsFail) {
   EXPECT_GT(repair_first_site({.timesteps = 32, .failing_share = 0.05, .seed = 4}), 0.5);
 }
 
-TEST(Copying, KnownIssueUnequalLinksAreHalfIdleAt3000Holders) {
-  const double share = repair_first_site({.timesteps = 32, .narrowest_link = 4e6, .widest_link = 25e6, .seed = 3});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(share, 0.5), "share");
+TEST(Copying, RepairsASiteOf3000HoldersOverUnequalLinks) {
+  EXPECT_GT(repair_first_site({.timesteps = 32, .narrowest_link = 4e6, .widest_link = 25e6, .seed = 3}), 0.5);
 }
 
-// Two sites are lost. Gives the share of the repair's time for which some block has only one copy.
-double share_of_time_at_risk(const LinkScenario& scenario) {
+// In seconds, after two sites are lost.
+struct Risk {
+  double lasted = 0;    // Some block had only one copy.
+  double at_least = 0;  // The holder with the most last copies takes so long to send each once.
+  double repair = 0;
+};
+
+Risk lose_two_sites(const LinkScenario& scenario) {
   LinkSimulation simulation(scenario);
   const auto is_lost = [](int id) { return id % 6 < 2; };
   lose(simulation, is_lost);
-  double last_at_risk = 0;
-  const double seconds = simulation.run([&](const CopyPlan&) {
+  const auto seconds_to_send_last_copies = [&] {
+    std::vector<double> by_holder(scenario.holders);
     for (const BlockTable& block_table : simulation.view.block_tables) {
-      for (const BlockId block : block_table.saved_blocks()) {
-        if (std::ranges::count_if(block_table.replicas()[block], is_lost) == 2) last_at_risk = simulation.now();
+      for (const Replicas& homes : block_table.replicas().whole()) {
+        if (std::ranges::count_if(homes, is_lost) != 2) continue;
+        const HolderId last = *std::ranges::find_if_not(homes, is_lost);
+        by_holder[last] += simulation.coded_block_bytes() / simulation.links[last];
       }
     }
+    return std::ranges::max(by_holder);
+  };
+  Risk risk{.at_least = seconds_to_send_last_copies()};
+  risk.repair = simulation.run([&](const CopyPlan&) {
+    if (seconds_to_send_last_copies() > 0) risk.lasted = simulation.now();
   });
-  std::printf("at risk for %.0f s of %.0f s\n", last_at_risk, seconds);
-  return last_at_risk / seconds;
+  std::printf("at risk for %.0f s of %.0f s, where the links need %.0f s\n", risk.lasted, risk.repair, risk.at_least);
+  return risk;
 }
 
 // They are a fifth of the work.
 TEST(Copying, BlocksWithOneCopyLeftAreSafeLongBeforeTheRest) {
-  EXPECT_LT(share_of_time_at_risk({.holders = 300, .timesteps = 8, .seed = 5}), 0.4);
+  const Risk risk = lose_two_sites({.holders = 300, .timesteps = 8, .seed = 5});
+  EXPECT_LT(risk.lasted, 0.4 * risk.repair);
 }
 
-TEST(Copying, KnownIssueBlocksWithOneCopyLeftAreSafeLateAt3000Holders) {
-  const double at_risk = share_of_time_at_risk({.seed = 5});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(at_risk, 0.4), "at_risk");
+// With so few blocks each, one holder has three times its share of the last copies, and its link sets the pace.
+TEST(Copying, BlocksWithOneCopyLeftAreSafeAsSoonAsTheLinksAllowAt3000Holders) {
+  const Risk risk = lose_two_sites({.seed = 5});
+  EXPECT_LT(risk.lasted, 1.2 * risk.at_least);
 }
 
 TEST(Copying, FillsNewcomersAtTheirLinksPaceAndForetellsTheEnd) {

@@ -47,9 +47,8 @@ class LinkSimulation {
   double run(const std::function<void(const CopyPlan&)>& on_plan = [](const CopyPlan&) {}) {
     const double began = now_;
     while (true) {
-      view.running = {queue_.running().begin(), queue_.running().end()};
+      view.running = queue_.take_snapshot().running();
       view.seed = random_();
-      queue_.note_view_taken();
       CopyPlan plan = plan_copies(view, filling_);
       advance(kPlanSeconds);
       queue_.replace(std::move(plan.backlog));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include <map>
 #include <set>
 
@@ -43,7 +45,7 @@ class Auditor {
   // Frames under way may still ask it for copies that have moved away, or its spare copies are going on record.
   std::map<HolderId, Time> keep_until_;
   std::map<HolderId, uint64_t> unrecorded_;
-  std::set<HolderId> checking_, checked_;
+  boost::container::flat_set<HolderId> checking_, checked_;
   Setbacks<HolderId> failed_;  // Each try raises a fence, which holds up commits.
   Time quiet_until_;           // No audit begins before then.
   Time next_recheck_;

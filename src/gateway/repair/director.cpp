@@ -79,7 +79,6 @@ void Director::take_over() {
 
 RepairView Director::view() const {
   RepairView view = view_cluster(context_, absences_, auditor_.findings());
-  view.running = {queue_.running().begin(), queue_.running().end()};
   view.seed = random_id();
   const Time now = Clock::now();
   for (size_t id = 0; id < view.holders.size(); ++id) {
@@ -109,16 +108,22 @@ Async<std::map<CubeKey, FailedCube>> Director::failed_cubes() {
 Async<> Director::take_turn() {
   take_over();
   std::map<CubeKey, FailedCube> failed = co_await failed_cubes();
+  // A job that ends before the view is taken only seems to run on.
+  TimeSlice slice;
+  CopyQueue::Snapshot jobs = queue_.take_snapshot();
+  co_await slice.yield_if_spent();
   RepairView now = view();
-  queue_.note_view_taken();
   now.failed = std::move(failed);
   const uint32_t unchecked = auditor_.holders_unchecked();
   const Revision recovered = context_.catalog.directory().recovered_revision;
-  const auto make_plan = [&] { return plan_copies(now, filling_); };
+  const auto make_plan = [&] {
+    now.running = std::exchange(jobs, {}).running();
+    return plan_copies(now, filling_);
+  };
   CopyPlan plan = co_await run_on(context_.workers, make_plan);
   destroy_on(context_.workers, std::move(now));
   destroy_on(context_.workers, queue_.replace(std::move(plan.backlog)));
-  TimeSlice slice;
+  slice = {};
   for (size_t number = 0; number < queue_.backlog_size(); ++number) {
     if (const auto job = queue_.try_begin(number)) spawn(context_.node.loop(), run_job(*job));
     co_await slice.yield_if_spent();

@@ -310,7 +310,7 @@ Async<> drop_spares(Context& context, HolderId leaver) {
 // revoked cannot. Gives the name of a gateway for which the leavers are needed, until the roll call has ended its
 // session.
 std::optional<std::string> gateway_that_needs_leavers(const Context& context) {
-  Witnesses up, staying;
+  std::set<HolderId> up, staying;
   for (const auto& [id, member] : context.roster.members()) {
     if (member.has_failed() || member.revoked) continue;
     up.insert(id);

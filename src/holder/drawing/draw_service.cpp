@@ -6,6 +6,7 @@
 
 #include "common/base/machine.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/region_wire.h"
 
 namespace dlvr {
 namespace {
@@ -39,13 +40,6 @@ void log_tasks(const std::string& gateway, const Order& order, const HolderLoad&
                   1000 * task.effort / std::max({load.speed, load.usual_speed, 1.0}),
                   task.time_left / std::chrono::milliseconds(1), order.subject->timestep.timestep, blocks);
   }
-}
-
-wire::Regions to_message(std::span<const RegionKey> added, std::span<const RegionKey> removed) {
-  wire::Regions message;
-  for (const RegionKey& key : added) *message.add_added() = to_wire(key);
-  for (const RegionKey& key : removed) *message.add_removed() = to_wire(key);
-  return message;
 }
 
 }  // namespace
@@ -153,7 +147,7 @@ void DrawService::welcome(const ConnectionPtr& connection) {
     send_answers();
     gateways_.erase(requester);
   });
-  connection->send(to_message(store_.regions(), {}));
+  connection->send(announcement_of(store_.regions()));
   tell_load(gateways_[requester], Told(load()));
   uplink_.add(requester, connection);
 }
@@ -218,7 +212,7 @@ void DrawService::warm(std::span<const RegionKey> regions) {
 
 void DrawService::announce(const StoreChange& change) {
   warm(change.regions_added);
-  const wire::Regions message = to_message(change.regions_added, change.regions_removed);
+  const wire::Regions message = announcement_of(change.regions_added, change.regions_removed);
   for (const auto& [requester, gateway] : gateways_) gateway.connection->send(message);
 }
 

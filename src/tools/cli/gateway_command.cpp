@@ -1,4 +1,6 @@
 
+#include <malloc.h>
+
 #include "common/base/machine.h"
 #include "common/base/priority.h"
 #include "gateway/api/server.h"
@@ -10,6 +12,8 @@ namespace {
 
 [[noreturn]] void run_gateway(const std::filesystem::path& config_file) {
   take_short_turns();
+  // Or small pieces that workers have freed pile up, and one allocation on the loop merges them all.
+  mallopt(M_MXFAST, 0);
   Node node(NodeConfig::load(config_file, Role::gateway));
   asio::thread_pool workers(std::clamp(usable_cores(), 2u, 16u));
   FrameService frames(node);

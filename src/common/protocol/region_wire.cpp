@@ -1,0 +1,54 @@
+#include "common/protocol/region_wire.h"
+
+#include <algorithm>
+
+#include "common/protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+// In one message. A corner may take one byte on the wire, and takes 32 in memory.
+constexpr size_t kMostRegions = 4 << 20;
+
+void add_runs(std::span<const RegionKey> regions, google::protobuf::RepeatedPtrField<wire::RegionRun>& runs) {
+  std::vector<RegionKey> sorted(regions.begin(), regions.end());
+  std::ranges::sort(sorted);
+  const RegionKey* last = nullptr;
+  for (const RegionKey& region : sorted) {
+    if (last == nullptr || last->of != region.of || last->finest != region.finest || last->content != region.content) {
+      wire::RegionRun& run = *runs.Add();
+      run.set_dataset(region.of.dataset);
+      run.set_timestep(region.of.timestep);
+      run.set_finest(region.finest);
+      run.set_content(region.content);
+    }
+    runs.rbegin()->add_corners(region.corner);
+    last = &region;
+  }
+}
+
+}  // namespace
+
+wire::Regions announcement_of(std::span<const RegionKey> added, std::span<const RegionKey> removed) {
+  wire::Regions message;
+  add_runs(added, *message.mutable_added());
+  add_runs(removed, *message.mutable_removed());
+  return message;
+}
+
+std::vector<RegionKey> from_wire(const google::protobuf::RepeatedPtrField<wire::RegionRun>& runs) {
+  size_t count = 0;
+  for (const wire::RegionRun& run : runs) count += run.corners_size();
+  require_wire(count <= kMostRegions, "list of regions");
+  std::vector<RegionKey> keys;
+  keys.reserve(count);
+  for (const wire::RegionRun& run : runs) {
+    require_wire(run.finest() >= 1 && run.finest() <= kCoarsest, "region");
+    for (const BlockId corner : run.corners())
+      keys.push_back({{run.dataset(), run.timestep()}, static_cast<Level>(run.finest()), corner, run.content()});
+  }
+  if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
+  return keys;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,17 @@
+// A holder's announcements of its regions. Those of one tier share all but their corner, so they travel as runs.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/protocol/status.pb.h"
+#include "common/volume/keys.h"
+
+namespace dlvr {
+
+wire::Regions announcement_of(std::span<const RegionKey> added, std::span<const RegionKey> removed = {});
+
+// Sorted. Throws a Fault on a run that makes no sense.
+std::vector<RegionKey> from_wire(const google::protobuf::RepeatedPtrField<wire::RegionRun>& runs);
+
+}  // namespace dlvr
