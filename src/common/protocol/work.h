@@ -74,6 +74,18 @@ constexpr double kEffortPerTask = 110'000;
 // How many blocks are drawn at each level.
 using LevelCounts = std::array<int, kLevels>;
 
+// What gateways learn of each other through holders. An order has its gateway's, and a load has all of them together.
+struct Market {
+  double recent_frames = 0;            // A count that fades.
+  std::array<double, 2> log_prices{};  // Of processors and disks. Each gateway's weighs by its frames.
+
+  void operator+=(const Market& other) {
+    recent_frames += other.recent_frames;
+    for (size_t n = 0; n < log_prices.size() && recent_frames > 0; ++n)
+      log_prices[n] += (other.log_prices[n] - log_prices[n]) * other.recent_frames / recent_frames;
+  }
+};
+
 struct Order {
   FrameId frame = 0;
   std::shared_ptr<const Subject> subject;
@@ -81,6 +93,7 @@ struct Order {
   // Its tasks' voxels are only read, while no task needs the disk, and nothing is answered. It replaces the last such
   // order with this `frame`.
   bool reads_ahead = false;
+  Market market;
 };
 
 enum class ResultKind : uint8_t {
@@ -138,6 +151,7 @@ struct HolderLoad {
   double unsent_bytes = 0;      // Of results that are drawn and wait for the link.
   // Of the results that are still to be drawn. Each counts the earlier priorities too.
   std::array<double, kPriorities> backlog_bytes{};
+  Market market;
 };
 
 }  // namespace dlvr

@@ -10,6 +10,7 @@ namespace dlvr {
 namespace {
 
 using Doubles = google::protobuf::RepeatedField<double>;
+using Floats = google::protobuf::RepeatedField<float>;
 
 constexpr int kNumbersPerPoint = 5;
 constexpr uint32_t kRunUnit = 8;
@@ -20,6 +21,18 @@ Vec3 vec_at(const Doubles& numbers, int at) { return {{numbers[at], numbers[at +
 
 // Bounds a peer's measurement, NaN included, so that no sum of them overflows a Duration.
 double bounded(double value, double most) { return value > 0 ? std::min(value, most) : 0; }
+
+void encode_market(const Market& market, Floats& numbers) {
+  if (market.recent_frames == 0) return;
+  for (const double number : {market.recent_frames, market.log_prices[0], market.log_prices[1]})
+    numbers.Add(static_cast<float>(number));
+}
+
+Market decode_market(const Floats& numbers) {
+  constexpr double kMost = 1e6;
+  if (numbers.size() != 3) return {};
+  return {bounded(numbers[0], kMost), {bounded(numbers[1], kMost), bounded(numbers[2], kMost)}};
+}
 
 wire::Transfer encode_transfer(const Transfer& transfer) {
   wire::Transfer message;
@@ -164,6 +177,7 @@ wire::Order OrderEncoder::encode(const Order& order) {
   wire::Order message;
   message.set_frame(order.frame);
   message.set_reads_ahead(order.reads_ahead);
+  encode_market(order.market, *message.mutable_market());
   *message.mutable_timestep() = to_wire(subject.timestep);
   *message.mutable_geometry() = to_wire(subject.geometry);
   message.set_content(subject.content);
@@ -194,6 +208,7 @@ Order OrderDecoder::decode(const wire::Order& message) {
                                               decode_view(view, transfers_[view.transfer_slot()]), message.content())};
   for (const wire::Task& task : message.tasks()) order.tasks.push_back(decode_task(task, *order.subject));
   order.reads_ahead = message.reads_ahead();
+  order.market = decode_market(message.market());
   return order;
 }
 
@@ -216,6 +231,7 @@ wire::Load to_wire(const HolderLoad& load) {
     message.mutable_read_backlog_s()->Add(load.read_backlog_s.begin(), load.read_backlog_s.end());
   message.set_link_bytes_per_s(load.link_bytes_per_s);
   message.set_unsent_bytes(load.unsent_bytes);
+  encode_market(load.market, *message.mutable_market());
   if (load.backlog_bytes.back() > 0)
     message.mutable_backlog_bytes()->Add(load.backlog_bytes.begin(), load.backlog_bytes.end());
   return message;
@@ -232,6 +248,7 @@ HolderLoad from_wire(const wire::Load& message) {
                                 bounded(message.total_backlog_s(), kMostBacklogSeconds)},
                   .link_bytes_per_s = bounded(message.link_bytes_per_s(), kMostBytes),
                   .unsent_bytes = bounded(message.unsent_bytes(), kMostBytes)};
+  load.market = decode_market(message.market());
   int figures = 0;
   const auto next = [&](double most) -> float {
     return figures < message.reads_size() ? bounded(message.reads(figures++), most) : 0;

@@ -69,6 +69,7 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, std::shared_ptr<
   if (load.speed > 0) holder.speed = std::max(load.speed, 1e3);
   holder.is_starved = kStarvedSlowdown * load.speed < load.usual_speed;
   holder.last_heard = now;
+  prices.note_market(load.market);
   holder.reads = load.reads;
   holder.link_s_per_byte = load.link_bytes_per_s > 0 ? 1 / load.link_bytes_per_s : 0;
   holder.bricks = std::move(bricks);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace dlvr {
 namespace {
@@ -13,11 +14,17 @@ constexpr double kFreeSeconds = 0.15, kLoneLogPrice = 3;
 // No pass fills a resource for more than this share of its time.
 constexpr double kFullest = 0.85;
 // A burst that raised the logarithm further would leave the next frames with only their sketches.
-constexpr double kMostSurge = 15;
+constexpr double kMostSurge = 8;
 // Disks have no urgent work to make way for, and no cost that their backlog leaves out, so theirs may be longer.
 constexpr Seconds kTolerance{1, 1.7, 1, 1};
 // Bounds on the controller, so that it recovers from an overload within seconds.
 constexpr double kMostExcess = 4, kHighestLogPrice = 30;
+
+// How long frames count as recent, and as usual.
+constexpr double kRecentSeconds = 0.3, kUsualSeconds = 5;
+// So few say nothing of their rate. Beyond that, the price that keeps a backlog rises with this power of it.
+constexpr double kFewFrames = 3.5, kPowerOfRate = 8;
+constexpr double kAgreementSeconds = 0.5;
 
 }  // namespace
 
@@ -43,6 +50,7 @@ bool Tariff::has_room_for(const Seconds& demand) const {
 }
 
 void Prices::note_arrival(const Seconds& backlog) {
+  ++recent_frames_;
   if (std::ranges::max(backlog) > kIdleSeconds) contended_s_ = kMemorySeconds;
 }
 
@@ -52,9 +60,25 @@ void Prices::note_declined(double seconds, const Tuning& tuning) {
   log_prices_[kHolders] = std::min(log_prices_[kHolders] + tuning.declined * seconds, kHighestLogPrice);
 }
 
+// A crowd shows in the count of frames before it has made a backlog. Chance accounts for twice the count's deviation.
+void Prices::follow_market(const Market& all, Duration elapsed) {
+  const auto kept = [&](double memory_s) { return std::exp(-to_seconds(elapsed) / memory_s); };
+  recent_frames_ *= kept(kRecentSeconds);
+  usual_frames_ = std::max(std::lerp(all.recent_frames, usual_frames_, kept(kUsualSeconds)), kFewFrames);
+  const double growth = std::max((all.recent_frames - std::sqrt(2 * all.recent_frames)) / usual_frames_, 1.0);
+  usual_frames_ *= growth;
+  for (const Resource shared : {kHolders, kDisks}) {
+    double& own = log_prices_[shared];
+    if (all.recent_frames > 0)
+      own = std::lerp(all.log_prices[shared], own, is_contended() ? kept(kAgreementSeconds) : 0);
+    own += kPowerOfRate * std::log(growth);
+  }
+}
+
 void Prices::follow(const Seconds& backlog, Duration elapsed, const Tuning& tuning) {
   const double kept = std::exp(-to_seconds(elapsed) / kMemorySeconds);
   ordered_s_ *= kept, declined_s_ *= kept;
+  follow_market(std::exchange(heard_, {}), elapsed);
   contended_s_ -= to_seconds(elapsed);
   for (int resource = 0; resource < kResources; ++resource) {
     const double target = tuning.target * kTolerance[resource] * (resource < kGatewayLink ? 1 : 2.0 / 3);

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "common/base/time.h"
+#include "common/protocol/work.h"
 #include "gateway/plan/tuning.h"
 
 namespace dlvr {
@@ -38,6 +38,11 @@ class Prices {
   // Holders keep their backlogs short by handing work back, so that counts too.
   void note_ordered(double seconds) { ordered_s_ += seconds; }
   void note_declined(double seconds, const Tuning& tuning);
+  // Gateways that each followed their own measurements would drift apart, and the dearest would draw the worst frames.
+  Market market() const { return {recent_frames_, {log_prices_[kHolders], log_prices_[kDisks]}}; }
+  void note_market(const Market& of_holder) {
+    if (of_holder.recent_frames > heard_.recent_frames) heard_ = of_holder;
+  }
   void follow(const Seconds& backlog, Duration elapsed, const Tuning& tuning);
 
   // For a pass that has `time_s` seconds left of its frame's `all_s`.
@@ -49,9 +54,13 @@ class Prices {
   double log_price(Resource resource) const { return log_prices_[resource]; }
 
  private:
+  void follow_market(const Market& all, Duration elapsed);
+
   Seconds log_prices_{};
-  double ordered_s_ = 0, declined_s_ = 0;  // Both fade.
-  double contended_s_ = 0;                 // For so long yet.
+  Market heard_;                                 // Since `follow`, from the holder that knew of most frames.
+  double recent_frames_ = 0, usual_frames_ = 0;  // Its own, and those of all gateways that the prices allow for.
+  double ordered_s_ = 0, declined_s_ = 0;        // Both fade.
+  double contended_s_ = 0;                       // For so long yet.
 };
 
 }  // namespace dlvr

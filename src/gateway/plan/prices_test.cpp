@@ -26,6 +26,37 @@ TEST(Prices, BringAnyLoadsBacklogToItsTarget) {
   }
 }
 
+TEST(Prices, GatewaysThatSeeDifferentBacklogsStillAgree) {
+  std::array<Prices, 2> gateways;
+  for (int step = 0; step < 400; ++step) {
+    Market all = gateways[0].market();
+    all += gateways[1].market();
+    for (int n = 0; n < 2; ++n) {
+      const Seconds backlog{(n ? 9 : 6) * std::exp(-all.log_prices[kHolders] / 3)};
+      if (step % 5 == 0) gateways[n].note_arrival(backlog);
+      gateways[n].note_market(all);
+      gateways[n].follow(backlog, 50ms, kTuning);
+    }
+  }
+  EXPECT_GT(gateways[0].log_price(kHolders), 5);
+  EXPECT_NEAR(gateways[0].log_price(kHolders), gateways[1].log_price(kHolders), 1);
+}
+
+TEST(Prices, RiseOnceForACrowdBeforeItHasMadeABacklog) {
+  const auto after = [](double frames, int steps) {
+    Prices prices;
+    prices.note_arrival({0.1});
+    for (int step = 0; step < steps; ++step) {
+      prices.note_market({frames, prices.market().log_prices});
+      prices.follow({kTuning.target}, 50ms, kTuning);
+    }
+    return prices.log_price(kHolders);
+  };
+  EXPECT_EQ(after(6, 1), 0);
+  EXPECT_GT(after(30, 1), 10);
+  EXPECT_EQ(after(30, 20), after(30, 1));
+}
+
 TEST(Prices, RiseWithWorkThatIsHandedBackThoughNoneWaits) {
   Prices prices;
   prices.note_arrival({0.1});

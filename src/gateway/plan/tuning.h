@@ -8,7 +8,7 @@ struct Tuning {
   // Prices.
   double favour = 2.5;    // A frame pays less by its error to this power.
   double base = 4.3;      // The logarithm of each price as soon as frames meet.
-  double surge = 1200;    // A backlog raises it by this times the cube of its share of a frame's time.
+  double surge = 700;     // A backlog raises it by this times the cube of its share of a frame's time.
   double steepness = 14;  // A pass that takes all of its time raises the logarithm of its own price by this.
   double target = 0.3;    // The backlog that prices aim at, in seconds.
   double gain = 4;        // How fast the logarithm follows a lasting backlog, in a second.

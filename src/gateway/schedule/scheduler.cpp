@@ -305,7 +305,7 @@ const std::shared_ptr<const Subject>& Scheduler::subject_of(Frame& frame, RayGri
 void Scheduler::send_orders(Frame& frame) {
   Outgoing outgoing = frame.work->take_outgoing();
   for (auto& [to, tasks] : outgoing.tasks)
-    host_.order(to.first, {frame.id, subject_of(frame, to.second), std::move(tasks)});
+    host_.order(to.first, {frame.id, subject_of(frame, to.second), std::move(tasks), false, fleet_.prices.market()});
   for (const auto& [holder, tasks] : outgoing.cancels) host_.cancel(holder, frame.id, tasks);
 }
 

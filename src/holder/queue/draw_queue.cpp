@@ -27,6 +27,8 @@ constexpr double kDecodedBytesPerTask = 64 << 10;
 // The gateway's estimate weighs as much as this many bits of the stripe mask that were really drawn.
 constexpr double kEstimateWeight = 1.5;
 
+constexpr Duration kMarketLasts = std::chrono::milliseconds(400);
+
 StripeMask lowest_bits(StripeMask mask, int count) {
   StripeMask rest = mask;
   for (; count > 0 && rest; --count) rest &= rest - 1;
@@ -123,6 +125,10 @@ void DrawQueue::add(Requester requester, Order order, Time now) {
 
 void DrawQueue::enqueue(Requester requester, Order order, Time now) {
   if (order.reads_ahead) return fetcher_.read_ahead(requester, std::move(order), now);
+  std::erase_if(markets_, [&](const auto& old) {
+    return std::get<Requester>(old) == requester || std::get<Time>(old) + kMarketLasts < now;
+  });
+  markets_.emplace_back(requester, now, order.market);
   for (Task& task : order.tasks) insert(requester, order, std::move(task), now);
 }
 
@@ -411,6 +417,8 @@ HolderLoad DrawQueue::load() const {
   load.backlog_s.fill(starvation_.wait_s);
   load.link_bytes_per_s = uplink_.bytes_per_s;
   load.unsent_bytes = uplink_.unsent_bytes;
+  for (const auto& [requester, heard, market] : markets_)
+    load.market += reviewed_ < heard + kMarketLasts ? market : Market();
   Forecast forecast(*this);
   for (const Entry& entry : entries_) {
     if (is_parked(entry)) continue;

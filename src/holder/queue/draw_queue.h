@@ -175,6 +175,7 @@ class DrawQueue {
   Uplink uplink_;
   SpeedMeter meter_;  // Of all threads together.
   Fetcher fetcher_;
+  std::vector<std::tuple<Requester, Time, Market>> markets_;  // Of each gateway's last order.
   DrawTotals totals_;
 };
 
