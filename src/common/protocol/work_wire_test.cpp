@@ -150,11 +150,12 @@ TEST(WorkWire, AResultArrivesAsItWasSentUnlessItsKindIsUnknown) {
 }
 
 TEST(WorkWire, AHoldersAbsurdMeasurementsAreBounded) {
-  HolderLoad sent{8, 16, {1, 2, 3, 4, 8}, {0, 4, 5, 6, 7}, {}, {}, 64, 32, {0, 1, 2, 3, 4}};
+  HolderLoad sent{8, 16, {1, 2, 3, 4, 8}, {0, 4, 5, 6, 7}, {}, {}, 64, 32, {0, 1, 2, 3, 4}, {5, {6, 7}}};
   sent.reads.warm.back() = {0x1p-18, 2, 0.5};
   EXPECT_THAT(from_wire(to_wire(sent)),
               testing::FieldsAre(8, 16, testing::ElementsAre(1, 2, 3, 4, 8), testing::ElementsAre(0, 4, 5, 6, 7),
-                                 testing::_, testing::_, 64, 32, testing::ElementsAre(0, 1, 2, 3, 4)));
+                                 testing::_, testing::_, 64, 32, testing::ElementsAre(0, 1, 2, 3, 4),
+                                 testing::FieldsAre(5, testing::ElementsAre(6, 7))));
   EXPECT_THAT(from_wire(to_wire(sent)).reads.warm.back(), testing::FieldsAre(0x1p-18, 2, 0.5));
   sent = {NAN, INFINITY, {NAN, -5, 0, 0, 1e30}, {NAN, -5, 0, 0, 1e30}, {}, {}, INFINITY, NAN};
   sent.reads.cold[0] = {-1, NAN, INFINITY};

@@ -46,11 +46,11 @@ std::map<HolderId, std::vector<Task>> plan_reading(const RankedView& ranked_view
        cover(assigner, cuts, {Priority::normal, now, now + limit, Time::max()}).assignments) {
     if (sharing.shares.empty()) continue;
     Share share = std::ranges::max(sharing.shares, {}, &Share::disk_seconds);
-    if (share.disk_seconds < kLeastDiskSeconds || !share.lenders.empty()) continue;
+    if ((share.cold.empty() && share.disk_seconds < kLeastDiskSeconds) || !share.lenders.empty()) continue;
     const PieceEstimate with_every_ray = assigner.estimate(estimate.piece, {cuts.ends});
     share.stripes = with_every_ray.stripes;
     tasks[share.by.holder].push_back(assigner.task_for(with_every_ray, assigner.levels_of(estimate), share));
-    tasks[share.by.holder].back().time_left = 2 * within;
+    tasks[share.by.holder].back().time_left = 2 * std::max(within, kDragHorizon);
   }
   return tasks;
 }
