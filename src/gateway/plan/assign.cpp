@@ -20,6 +20,8 @@ constexpr double kEffortUnderWay = 300'000;
 constexpr double kJitter = 0.15;
 // On a slower link than this, bytes are dearer than the holders' time to save them.
 constexpr double kThriftyBytesPerSecond = 40e6;
+// So many show how a piece's work is spread over its stripes.
+constexpr size_t kBlocksSampled = 256;
 
 StripeMask stripes_between(int first, int end) {
   return end - first >= kStripePeriod ? ~StripeMask{0} : std::rotl((StripeMask{1} << (end - first)) - 1, first);
@@ -74,21 +76,36 @@ struct Offer {
 
 }  // namespace
 
+// A cover meets each block once for every size of piece, and the ranking has them in another order.
+RankedView::Cost Assigner::cost_of(const RankedView::Entry& entry, const Cuts& cuts) const {
+  const auto place = &entry - ranked_view_.entries(ranked_view_.whole()).data();
+  if (cuts.is_coarsest() && cuts.grid == sketch_grid_) return ranked_view_.sketch_costs()[place];
+  return cuts == costed_ ? costs_[place] : ranked_view_.cost(entry.rank, cuts.level(entry.rank), cuts.grid);
+}
+
+void Assigner::prepare_for(const Cuts& cuts) {
+  costed_.reset();
+  costs_.clear();
+  if (cuts.is_coarsest() && cuts.grid == sketch_grid_) return;
+  costs_.reserve(ranked_view_.whole().size());
+  for (const RankedView::Entry& entry : ranked_view_.entries(ranked_view_.whole()))
+    costs_.push_back(cost_of(entry, cuts));
+  costed_ = cuts;
+}
+
 PieceEstimate Assigner::estimate(const Piece& piece, const Cuts& cuts) const {
   PieceEstimate estimate{
       .piece = piece, .cuts = cuts, .best_rank = ~Rank{0}, .first_stripe = stripe_count(kMaxImageSide)};
   double largest = 0;
   for (const RankedView::Entry& entry : ranked_view_.entries(piece)) {
-    const RankedBlock& block = ranked_view_.ranking()[entry.rank];
-    const Level level = cuts.level(entry.rank);
-    ++estimate.counts[level];
+    const RankedView::Cost block = cost_of(entry, cuts);
+    ++estimate.counts[cuts.level(entry.rank)];
     estimate.best_rank = std::min(estimate.best_rank, entry.rank);
     estimate.first_stripe = std::min<int>(estimate.first_stripe, block.first_stripe);
     estimate.end_stripe = std::max<int>(estimate.end_stripe, block.end_stripe);
-    const BlockEstimate cast = ranked_view_.estimate(entry.rank, cuts.grid);
-    estimate.raw_effort += cast.effort[level];
+    estimate.raw_effort += block.effort;
     estimate.pixels += block.pixels;
-    estimate.error += cast.error[level];
+    estimate.error += block.error;
     estimate.missing_error += block.missing_error;
     largest = std::max<double>(largest, block.pixels);
   }
@@ -161,10 +178,12 @@ bool Assigner::is_lost(const Piece& piece) const {
 
 std::array<double, kStripePeriod> Assigner::part_by_bit(const PieceEstimate& estimate) const {
   std::vector<double> changes(estimate.end_stripe + 1);
-  for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece)) {
-    const RankedBlock& block = ranked_view_.ranking()[entry.rank];
+  const auto entries = ranked_view_.entries(estimate.piece);
+  const size_t stride = entries.size() / kBlocksSampled | 1;
+  for (size_t n = 0; n < entries.size(); n += stride) {
+    const RankedView::Cost block = cost_of(entries[n], estimate.cuts);
     const auto [first, end] = ranked_view_.stripes_in(estimate.cuts.grid, block.first_stripe, block.end_stripe);
-    const double each = block.effort[estimate.cuts.level(entry.rank)] / std::max(end - first, 1);
+    const double each = block.effort / std::max(end - first, 1);
     changes[first] += each;
     changes[end] -= each;
   }

@@ -75,6 +75,8 @@ class Assigner {
         seed_(seed),
         effort_bias_(effort_bias) {}
 
+  // Makes estimates with these cuts quicker.
+  void prepare_for(const Cuts& cuts);
   PieceEstimate estimate(const Piece& piece, const Cuts& cuts) const;
   double effort(const PieceEstimate& estimate) const {
     return effort_bias_ * estimate.raw_effort * (*rates_)[estimate.cuts.grid][estimate.finest].effort.factor();
@@ -124,6 +126,7 @@ class Assigner {
   bool may_draw(HolderId holder) const {
     return holder < holders_.size() && holders_[holder].standing != Standing::failed;
   }
+  RankedView::Cost cost_of(const RankedView::Entry& entry, const Cuts& cuts) const;
   Bricks bricks_of(const PieceEstimate& estimate, Level region) const;
   std::array<double, kStripePeriod> part_by_bit(const PieceEstimate& estimate) const;
   Sharing with_borrowers(const PieceEstimate& estimate, Sharing at_home, Time now) const;
@@ -136,6 +139,9 @@ class Assigner {
   double capacity_;
   uint64_t seed_;
   double effort_bias_;
+  const RayGrid sketch_grid_ = ranked_view_.sketch_grid();
+  std::optional<Cuts> costed_;
+  std::vector<RankedView::Cost> costs_;  // With those cuts, for each entry.
   std::vector<HolderId> shunned_;
   mutable std::pair<Time, std::vector<HolderId>> idle_;  // As they were found then.
 };

@@ -42,6 +42,7 @@ void allow_for_ordering(PassPlan& plan, const PassTerms& terms) {
 }  // namespace
 
 PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms) {
+  assigner.prepare_for(cuts);
   const auto is_later = [](const PieceEstimate& a, const PieceEstimate& b) { return a.best_rank > b.best_rank; };
   std::priority_queue waiting(is_later, std::vector<PieceEstimate>());
   if (const Piece& whole = assigner.ranked_view().whole(); whole.size() > 0)

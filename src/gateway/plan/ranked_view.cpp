@@ -57,6 +57,16 @@ RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking r
   if (!entries_.empty()) whole_ = piece_of(0, entries_.size(), std::bit_ceil<uint32_t>(std::ranges::max(grid.high)));
   add_marks();
   add_layers(geometry.block);
+  const RayGrid sketch = sketch_grid();
+  sketch_costs_.reserve(entries_.size());
+  for (const Entry& entry : entries_) sketch_costs_.push_back(cost(entry.rank, kCoarsest, sketch));
+}
+
+RankedView::Cost RankedView::cost(Rank rank, Level level, RayGrid grid) const {
+  const RankedBlock& block = ranking_[rank];
+  const BlockEstimate cast = estimate(rank, grid);
+  return {cast.effort[level],  block.pixels,       cast.error[level],
+          block.missing_error, block.first_stripe, block.end_stripe};
 }
 
 RayGrid RankedView::sketch_grid() const {

@@ -36,6 +36,12 @@ class RankedView {
     Index3 at{};
   };
 
+  // Of one block, at one level and grid.
+  struct Cost {
+    float effort = 0, pixels = 0, error = 0, missing_error = 0;
+    int first_stripe = 0, end_stripe = 0;  // In grid 0, as its pixels are.
+  };
+
   struct Layers {
     double pieces = 0, pixels = 0;
 
@@ -74,6 +80,9 @@ class RankedView {
   RayGrid sketch_grid() const;
   const std::optional<Size>& fewer_rays(RayGrid grid) const { return fewer_rays_[grid]; }
   BlockEstimate estimate(Rank rank, RayGrid grid) const { return model_.estimate(ranking_[rank], grid); }
+  Cost cost(Rank rank, Level level, RayGrid grid) const;
+  // At level 3 in the sketch's grid, for each entry of the whole.
+  const std::vector<Cost>& sketch_costs() const { return sketch_costs_; }
   // The stripes of a grid that can show what lies in these stripes of grid 0. Both are from the first up to the end.
   std::pair<int, int> stripes_in(RayGrid grid, int first, int end) const;
 
@@ -98,6 +107,7 @@ class RankedView {
   FewerRaysModel model_;
   std::vector<std::optional<Size>> fewer_rays_;
   std::vector<Entry> entries_;
+  std::vector<Cost> sketch_costs_;
   std::vector<Mark> marks_;
   Piece whole_;
 };

@@ -14,7 +14,7 @@ constexpr Duration kPause = 10ms, kDoubtStep = 15ms;
 // One try serves all the frames that have joined meanwhile.
 constexpr Duration kLatecomersPause = 300ms;
 // So that one frame cannot hold up the gateway's loop.
-constexpr int kReviewsPerTick = 32;
+constexpr int kReviewsPerTick = 32, kBlocksPerReview = 1024;
 // Of a pass's own work, and of its error.
 constexpr double kHedgeShare = 0.2;
 // A few holders that hand work back say nothing of the fleet.
@@ -105,7 +105,7 @@ void Pass::tick(Time now) {
   int reviews = 0;
   for (auto id = troubled_.begin(); id != troubled_.end() && reviews < kReviewsPerTick;) {
     const bool is_due = now >= slots_[*id].next_try;
-    reviews += is_due;
+    if (is_due) reviews += 1 + dispatcher_.drawing(slots_[*id].planned).estimate.piece.size() / kBlocksPerReview;
     id = !slots_[*id].is_open || (is_due && review(*id, now)) ? troubled_.erase(id) : std::next(id);
   }
 }
@@ -260,7 +260,8 @@ std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
   const Drawing& planned = dispatcher_.drawing(slot.planned);
   const std::optional<DrawingId>& begun = slot.by_level[level];
   const Piece& piece = planned.estimate.piece;
-  const PieceEstimate estimate = assigner.estimate(piece, planned.estimate.cuts.no_finer_than(level));
+  const PieceEstimate estimate = begun ? dispatcher_.drawing(*begun).estimate
+                                       : assigner.estimate(piece, planned.estimate.cuts.no_finer_than(level));
   const std::vector<Drawer> all = begun ? dispatcher_.candidates(*begun) : assigner.candidates(piece, level);
   if (all.empty()) return std::nullopt;
   const StripeMask wanted = begun ? dispatcher_.unsure(*begun) : estimate.stripes;
