@@ -12,6 +12,8 @@ namespace {
 
 // Measured on real holders.
 constexpr double kCpuSecondsPerByteRead = 0.3e-9, kCpuSecondsPerByteDecoded = 0.25e-9, kThriftyShare = 0.7;
+// With warm caches. Holders that share a machine need four times this.
+constexpr double kTrueEffortPerTask = 25'000;
 
 // The true effort of a piece is off from the score's estimate by up to this factor, either way.
 constexpr double kEffortSpread = 1.5;
@@ -207,7 +209,7 @@ void SimHolder::take_turn() {
   Turn turn = queue_.start_turn();
   for (Slice& slice : turn.slices) {
     turn.decode_seconds += draw(slice) * kCpuSecondsPerByteDecoded * slowdown();
-    turn.draw_seconds += (slice.effort + kEffortPerTask / 2) / speed();
+    turn.draw_seconds += (slice.effort + kTrueEffortPerTask) / speed();
   }
   const Time end = use_processor(turn.decode_seconds + turn.draw_seconds);
   at(end, [this, turn = std::move(turn)]() mutable {
