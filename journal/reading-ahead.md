@@ -40,4 +40,5 @@ Levels 4 and 5 were not built, so this is arithmetic. At true size a timestep's 
 | Level 5, 110 copies | 0.5 GB |
 
 A first picture counts only within 3 dB of level 3, and each level loses 4 to 8 dB. So level 4 seldom would, and level 3 stays. In the scale models it all fits, and first pictures take 13 and 59 ms (p95).
-**At true size it does not.** Holders fill half of their caches with their regions in the order of their names, so they all keep the same early timesteps.
+**At true size it does not.** Holders fill half of their caches with regions, and did so in the order of their names, so all kept the same early timesteps. Each now takes its largest regions first, in an order of its own.
+With caches of 1 GB that gives a region 1.8 warm copies, and a sixth of them none. With 4 GB it gives 7, and one in a thousand none. That too is arithmetic.

@@ -4,7 +4,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
+#include <random>
+
 #include "common/base/machine.h"
+#include "common/base/secret.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/region_wire.h"
 
@@ -132,6 +135,8 @@ void DrawService::add_metrics(Metrics& metrics) {
   metrics.gauge("dlvr_holder_cache_misses", "Bricks that took the disk.", [=] { return fetches().misses; });
   metrics.gauge("dlvr_holder_read_bytes", "Read from the disk since the start.",
                 [this] { return store_.bytes_read(); });
+  metrics.gauge("dlvr_holder_read_ahead_bytes", "Of those, for playback and drags.",
+                [=] { return fetches().bytes_ahead; });
   metrics.gauge("dlvr_holder_disk_backlog_seconds", "Queued reading.", [this] { return load().read_backlog_s.back(); });
   metrics.gauge("dlvr_holder_effort_answered", "Effort drawn and sent.", [=] { return totals().answered; });
   metrics.gauge("dlvr_holder_effort_cancelled", "Effort drawn in vain.", [=] { return totals().cancelled; });
@@ -202,7 +207,10 @@ void DrawService::cancel(const ConnectionPtr& from, const wire::Cancel& message)
   for (const TaskId task : tasks) from->drop_unsent(tag_of(message.frame(), task));
 }
 
-void DrawService::warm(std::span<const RegionKey> regions) {
+// Sketches are drawn from the largest regions. If not all fit, holders should not all keep the same ones.
+void DrawService::warm(std::vector<RegionKey> regions) {
+  std::ranges::shuffle(regions, std::mt19937_64(random_id()));
+  std::ranges::stable_sort(regions, std::greater(), &RegionKey::finest);
   draw_threads_.with_queue([&](DrawQueue& queue) {
     for (const RegionKey& region : regions) {
       if (const std::optional<Geometry> geometry = store_.geometry_of(region)) queue.wish_for(*geometry, region);

@@ -53,7 +53,7 @@ class DrawService {
   void decline_late();
   void cancel(const ConnectionPtr& from, const wire::Cancel& message);
   void announce(const StoreChange& change);
-  void warm(std::span<const RegionKey> regions);
+  void warm(std::vector<RegionKey> regions);
   void send_answers_soon();
   Async<> await_answers();
   void send_answers();
