@@ -161,16 +161,4 @@ std::optional<PassPlan> Planner::plan_better(double error, const Tariff& tariff,
   return std::nullopt;
 }
 
-std::optional<PassPlan> Planner::plan_safer(const PassPlan& plan, RayGrid sparsest, const PassTerms& terms) const {
-  const auto share_of_time = [&](const PassPlan& of) {
-    return to_seconds(of.finish - terms.now) / to_seconds(terms.finish - terms.now);
-  };
-  if (share_of_time(plan) < 0.4) return std::nullopt;
-  const double most_error = error_of(plan.cuts.no_finer_than(std::min<Level>(plan.cuts.level(0) + 1, kCoarsest))) * 0.5;
-  for (Cuts cuts = plan.cuts; (cuts.grid += 2) <= sparsest && error_of(cuts) < most_error;) {
-    if (PassPlan safer = this->plan(cuts, terms); share_of_time(safer) < 0.6 * share_of_time(plan)) return safer;
-  }
-  return std::nullopt;
-}
-
 }  // namespace dlvr

@@ -15,12 +15,8 @@ class Planner {
   PassPlan plan(const Cuts& cuts, const PassTerms& terms) const;
   // The best grid and cuts that the tariff allows and the holders can meet, if they are worth replacing a picture with
   // this error.
-  std::optional<PassPlan> plan_better(
-      double error, const Tariff& tariff, RayGrid densest, RayGrid sparsest,
-      const PassTerms& terms) const;  // The same levels with fewer rays, if that is soon done and looks far better than
-                                      // the plan's backups would.
-  std::optional<PassPlan> plan_safer(const PassPlan& plan, RayGrid sparsest, const PassTerms& terms) const;
-
+  std::optional<PassPlan> plan_better(double error, const Tariff& tariff, RayGrid densest, RayGrid sparsest,
+                                      const PassTerms& terms) const;
   // What the tariff allows, whether or not the holders can meet it.
   Cuts best_cuts(const Tariff& tariff) const;
 

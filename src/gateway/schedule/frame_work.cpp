@@ -125,9 +125,6 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
       tariff.room[scarce] = std::min(tariff.room[scarce], (*too_much_)[scarce] / 2);
     }
     std::optional<PassPlan> plan = planner_.plan_better(error, tariff, densest_, sparsest(), terms_for(priority, now));
-    if (plan && now_shown.cuts.is_coarsest() && !is_free && fleet.prices.log_price(kHolders) < 5) {
-      if (auto safer = planner_.plan_safer(*plan, sparsest(), terms_for(priority, now))) return safer;
-    }
     return plan && is_worth_drawing(plan->cuts, now_shown) ? plan : std::nullopt;
   };
   // A frame that is alone takes all the detail that fits, behind any that may come. An interactive one first buys what
