@@ -5,6 +5,7 @@ export const GRACE_MS = 200;
 // A timer on a busy machine fires late, so it is set this far inside the grace.
 const REPORTING_MS = 50;
 const MIN_LIMIT_MS = 100;
+const LEAST_PATIENCE_MS = 200;
 const RECONNECT_MS = 1000;
 /** @type {Notice} */
 const LATE = { status: "late", reason: "late", message: "no gateway answered in time" };
@@ -38,6 +39,12 @@ const BLOCKED = {
  * @param {number} askedAt @param {number} limitMs
  */
 export const untilLate = (askedAt, limitMs) => askedAt + limitMs + GRACE_MS - REPORTING_MS - performance.now();
+
+/**
+ * What a gateway is sent.
+ * @param {FrameRequest} asked
+ */
+export const requestOf = ({ dataset_id, own, ...request }) => ({ ...request, allow_smaller: true });
 
 /** The stream of frames. It passes on no frame that is late, or older than one that it has passed on. */
 export class Feed {
@@ -191,9 +198,8 @@ export class Feed {
   #send(limitMs) {
     const ask = this.#awaited;
     if (!ask || this.#socket?.readyState !== WebSocket.OPEN || limitMs < MIN_LIMIT_MS / 2) return;
-    const { dataset_id, own, ...request } = ask.request;
     const limit_ms = Math.max(limitMs, MIN_LIMIT_MS);
-    this.#socket.send(JSON.stringify({ ...request, limit_ms, allow_smaller: true, seq: ask.seq }));
+    this.#socket.send(JSON.stringify({ ...requestOf(ask.request), limit_ms, seq: ask.seq }));
     this.#answerDue = Math.min(this.#answerDue, deadlineOf(ask) - REPORTING_MS);
   }
 
@@ -202,7 +208,8 @@ export class Feed {
     if (this.#watching || this.#gateways.urls.length === 1) return;
     this.#watching = true;
     for (let ask = this.#awaited; ask; ask = this.#awaited) {
-      const patienceMs = patienceFor(ask.request.limit_ms);
+      // Near the end it is less patient, while another gateway could still draw a picture.
+      const patienceMs = patienceFor(Math.min(ask.request.limit_ms, deadlineOf(ask) - performance.now()), LEAST_PATIENCE_MS);
       await pause(patienceMs / 2);
       const socket = this.#socket;
       const since = performance.now();

@@ -8,7 +8,7 @@ const TIMED_CALLS = 5;
  * How long a gateway may give no sign of life, when a picture is due within this limit.
  * @param {number} limitMs
  */
-export const patienceFor = (limitMs) => clamp(limitMs / 5, 400, 3000);
+export const patienceFor = (limitMs, leastMs = 400) => clamp(limitMs / 5, leastMs, 3000);
 
 /** Where the page came from, with no last slash. A proxy may serve it under a path. */
 export const HOME = new URL(".", location.href).href.slice(0, -1);
@@ -66,7 +66,10 @@ export class Gateways extends EventTarget {
     /** @type {string[]} */
     const listed = (await this.call("/v1/gateways")).map(normalUrl);
     // The others would turn away a page that was opened under a name that they do not know.
-    if (listed.includes(HOME)) this.urls = listed;
+    if (!listed.includes(HOME)) return;
+    // In a random order, so that a gateway's users do not all go to one.
+    this.urls = [];
+    for (const url of listed) this.urls.splice(Math.floor(Math.random() * (this.urls.length + 1)), 0, url);
   }
 
   /** Hangs up on every call. None ends after this, so nothing more is shown. */

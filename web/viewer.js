@@ -5,6 +5,7 @@ import { timestepPath } from "./gateways.js";
 import { Gauge } from "./gauge.js";
 import { addGestures } from "./gestures.js";
 import { HolderWatch } from "./holders.js";
+import { Improver } from "./improver.js";
 import { harmedByFailures } from "./levels.js";
 import { AddressBar, fragmentFor, linkedRequest } from "./link.js";
 import { Measure } from "./measure.js";
@@ -36,6 +37,7 @@ export class Viewer {
   #verdict;
   #holders;
   #feed;
+  #improver;
   #gauge;
   #sizer;
   #slicer;
@@ -58,6 +60,7 @@ export class Viewer {
     const verdict = (this.#verdict = new Verdict(gateways, model, this.#holders));
     const stage = (this.#stage = new Stage(model, verdict));
     this.#slicer = new Slicer(gateways, model, stage, verdict, () => this.#playOnAfter(LEAST_PLAY_STEP_MS));
+    this.#improver = new Improver(gateways, (frame) => stage.show(frame, true));
     this.#feed = new Feed(gateways, {
       frame: (frame, newest) => {
         if (frame.manifest.dataset_id !== frame.asked.dataset_id) {
@@ -75,6 +78,7 @@ export class Viewer {
         if (!current || !frame.manifest.final) return;
         this.#playOnAfter(LEAST_PLAY_STEP_MS - frame.tookMs);
         this.#sizer.learnFrom(frame);
+        if (verdict.progress === "final") this.#improver.start(frame);
         const isStale = performance.now() - this.#gauge.measuredAt > SLOW_LINK_PERIOD_MS;
         if (isStale && (frame.manifest.limited_by?.cause === "link" || this.#size().isReduced)) this.#remeasure();
       },
@@ -210,6 +214,7 @@ export class Viewer {
 
   /** A gesture that is late stays so until a picture comes. */
   #showWaiting() {
+    this.#improver.stop();
     if (!this.#model.passing || this.#verdict.progress !== "late") this.#verdict.setProgress("waiting");
   }
 

@@ -8,6 +8,7 @@ import ipaddress
 import json
 import os
 import queue
+import random
 import socket
 import ssl
 import threading
@@ -183,6 +184,7 @@ class Gateways(ForkSafe):
         self._ca_file = ca_file
         self.have_answered = False  # So they have named each other.
         self._known = set(self._urls)  # Given, or seen to answer. Those that are only named may be out of reach.
+        self._demoted: set[str] = set()
         self._slowest_s = 0.0
         super().__init__()
 
@@ -205,7 +207,14 @@ class Gateways(ForkSafe):
             return self._tls
 
     def demote(self, url: str) -> None:
+        """The others come in a random order, so that a gateway's users do not all go to one."""
         with self._lock:
+            if url == self._urls[0]:
+                dice = random.SystemRandom()
+                self._urls.sort(
+                    key=lambda other: 2 if other in self._demoted else (other not in self._known) + dice.random()
+                )
+            self._demoted.add(url)
             self._urls.remove(url)
             self._urls.append(url)
             if url not in self._known:  # As behind a tunnel, where no other would do better than one that has failed.

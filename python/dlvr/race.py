@@ -30,6 +30,8 @@ _DIALLING_SLACK = 1.25
 _PAUSE_S = 0.1
 _LONGEST_SEARCH_S = 10.0
 
+_LEAST_PATIENCE_S = 0.1
+
 # A refusal for want of time or room may be due to the race itself, so it waits for the gateways that were asked before.
 _LONGEST_WAIT_OF_REFUSAL_S = 2.0
 _PASSING_REASONS = "no_time", "too_many_frames", "too_many_streams"
@@ -214,11 +216,16 @@ class Race:
 
     def _fails(self, url: str) -> bool:
         """Waits until the race is over, or the gateway is dead or stalled. It is silent while it draws, so ask it."""
+        patience_s = self._patience_s
         while self.seconds_left() > 0:
-            if self._gateways.is_silent(url, self._patience_s):
+            asked_at = time.monotonic()
+            if self._gateways.is_silent(url, patience_s):
                 return True
+            # Near the end it is less patient, while another gateway could still draw a picture.
+            least_s = _LEAST_PATIENCE_S + 2 * (time.monotonic() - asked_at)
+            patience_s = min(self._patience_s, max(self.seconds_left() / 5, least_s))
             with self._changed:
-                if self._changed.wait_for(lambda: self._over or url not in self._awaited, self._patience_s / 2):
+                if self._changed.wait_for(lambda: self._over or url not in self._awaited, patience_s / 2):
                     return url in self._failures and url not in self._awaited
             self._check(url, self._patience_s)
         return not self._over

@@ -375,6 +375,8 @@ def test_play_shows_no_previews_and_a_saved_one_says_so(browser: Browser, start_
 def test_a_coarse_frame_is_explained_in_pythons_words(browser: Browser, start_cluster: StartCluster) -> None:
     cluster = start_cluster("--slowdown", "30:30", holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 128, "--block", 32, "--wait", 0)
+    browser.driver.execute_cdp_cmd("Network.enable", {})
+    browser.driver.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/v1/frames"]})  # So that it stays coarse.
     browser.sign_in(link(cluster, limit_ms=100), cluster.token)
 
     def has_coarse_frame() -> bool:

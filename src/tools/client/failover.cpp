@@ -74,7 +74,10 @@ void GatewayWatch::await_frame(Duration limit) {
 void GatewayWatch::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (awaited_.wait(lock, stop, [this] { return Clock::now() < until_; }) && !stop.stop_requested()) {
-    const Patience patience = patience_;
+    // Near the end it is less patient, while another gateway could still draw a picture.
+    const Patience patience{
+        patience_.opening,
+        std::min(patience_.answer, patience_for(until_ - Clock::now() + milliseconds(kGraceMs)).answer)};
     lock.unlock();
     ask(patience, stop);
     lock.lock();

@@ -1,6 +1,8 @@
 #include "tools/client/frame_race.h"
 
 #include <algorithm>
+#include <numeric>
+#include <random>
 
 #include "common/base/fault.h"
 #include "common/protocol/frame.h"
@@ -43,7 +45,7 @@ std::optional<HttpAnswer> FrameRace::run(Json request, size_t& gateway) {
     return entrants_.size() == access_.gateways.size() &&
            std::ranges::all_of(entrants_, [](const auto& entry) { return entry.second.is_badly_set_up; });
   };
-  for (std::optional<size_t> next = gateway;; next = next_after(gateway)) {
+  for (std::optional<size_t> next = gateway;; next = choose_next()) {
     if (next) {
       enter(gateway = *next, request);
       const Entrant& entrant = entrants_.at(gateway);
@@ -70,10 +72,13 @@ std::string FrameRace::last_failure() {
   return last_failure_;
 }
 
-std::optional<size_t> FrameRace::next_after(size_t last) const {
+// At random, so that a gateway's users do not all go to one.
+std::optional<size_t> FrameRace::choose_next() const {
+  std::vector<size_t> gateways(access_.gateways.size());
+  std::iota(gateways.begin(), gateways.end(), 0);
+  std::ranges::shuffle(gateways, std::random_device());
   std::optional<size_t> again;
-  for (size_t step = 1; step <= access_.gateways.size(); ++step) {
-    const size_t gateway = (last + step) % access_.gateways.size();
+  for (const size_t gateway : gateways) {
     const auto found = entrants_.find(gateway);
     if (found == entrants_.end()) return gateway;
     const Entrant& entrant = found->second;

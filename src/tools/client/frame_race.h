@@ -36,7 +36,7 @@ class FrameRace {
     std::jthread thread;
   };
 
-  std::optional<size_t> next_after(size_t last) const;
+  std::optional<size_t> choose_next() const;
   void enter(size_t gateway, Json request);
   void ask(GatewayConnection& connection, Entrant& entrant, const Json& request, const std::stop_token& stop);
   void note(const std::function<void()>& change);

@@ -1,0 +1,30 @@
+# Failing over at peak traffic
+
+## The problem
+
+Clients already moved on from a dead or silent gateway, but that had been tested only early in a frame, on an idle cluster.
+
+`bench/clients/failover.py` has four gateways and twelve slowed holders on four cores of a busy machine. Others ask for four frames a second. Fifteen users of one gateway
+(Python's POST, its stream, and the command) have requests of five ages, with a limit of 2 s, when it fails. Each cell is the final frames in time, out of 9, over three rounds.
+Some old requests have ended before the fault.
+
+| age of the request | 0.1 s | 0.5 s | 0.9 s | 1.3 s | 1.5 s | the others, of 60 |
+|---|---|---|---|---|---|---|
+| frozen, before | 9 | 9 | 9 | 1 | 4 | 60 |
+| frozen, after | 9 | 9 | 9 | 9 | 9 | 60 |
+| killed, before | 9 | 9 | 9 | 8 | 8 | 60 |
+| killed, after | 9 | 9 | 8 | 8 | 7 | 60 |
+
+## What changed
+
+**Patience follows the time that is left.** A fifth of the limit took 0.4 to 0.6 s to notice a freeze, also when only 0.7 s remained. It is now a fifth of what remains, and at
+least 0.1 s beyond the round trips (0.2 s in the viewer, which hangs up on a gateway that it leaves). Python and the command keep the first gateway in the race, so a false alarm costs one more frame.
+
+**The next gateway is chosen at random.** All users took the next in the list, which after a kill ordered 1.7 to 2.3 times the work of the other two.
+
+## What did not
+
+After a kill, a few requests are refused: fifteen sketches reach a saturated fleet at once, with little time left. Spreading them did not help, since the gateways share the holders.
+A gateway that fails in a frame's last few tenths of a second still costs that frame. A stream has had its preview by then.
+
+My first run used cheaper views, and nothing failed: the frames had ended before the fault.
