@@ -142,7 +142,10 @@ class Client(Reductions):
         """
         frame = self.render(request, **with_every_ray(request, options))
         dataset = self.dataset(frame.request["dataset"])
-        return figure(frame, dataset, ax=ax, colour_bar=colour_bar, time=time, scale_bar=scale_bar)
+        colours = self.dataset(frame.request["colour_by"]["dataset"]) if "colour_by" in frame.request else None
+        return figure(
+            frame, dataset, ax=ax, colour_bar=colour_bar, time=time, scale_bar=scale_bar, colour_dataset=colours
+        )
 
     def value(self, name: str, point: Triple, *, timestep: int | None = None, level: int = 0) -> float:
         """The value of the voxel that holds a point (x, y, z), or NaN where there is no data."""

@@ -26,9 +26,10 @@ struct FrameRequest {
   bool allow_smaller = false;  // A PNG may have one pixel for each ray.
   // JSON: the camera and the transfer function as they were given, where that was not in full. Empty if both were.
   std::string shorthand;
-  // Identifies the timestep's voxels, and where they lie. Empty in the frames of 0.2.0.
+  // Identifies the timestep's voxels, with any that colour it, and where they lie. Empty in the frames of 0.2.0.
   std::string data;
   std::string dataset_id;  // As in its dataset's description. Empty likewise.
+  std::string colour_dataset_id;
 
   bool needs_every_ray() const { return every_ray || full_detail; }
 };

@@ -122,6 +122,7 @@ std::string json_of_request(const FrameRequest& request, std::optional<int64_t> 
   if (!request.shorthand.empty()) text += R"(,"shorthand":)" + request.shorthand;
   if (!request.data.empty()) text += R"(,"data":)" + dump(request.data);
   if (!request.dataset_id.empty()) text += R"(,"dataset_id":)" + dump(request.dataset_id);
+  if (!request.colour_dataset_id.empty()) text += R"(,"colour_dataset_id":)" + dump(request.colour_dataset_id);
   if (seq) text += R"(,"seq":)" + std::to_string(*seq);
   return text;
 }

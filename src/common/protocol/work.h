@@ -37,18 +37,26 @@ constexpr Priority priority_when_due_in(Duration time_left, Priority priority) {
   return time_left < std::chrono::milliseconds(800) ? Priority::pressing : Priority::normal;
 }
 
+// A second field, which a view is coloured by.
+struct ColourField {
+  TimestepKey timestep;
+  Fingerprint content = 0;
+};
+
 // What all the tasks of a frame share.
 struct Subject {
   TimestepKey timestep;
   Geometry geometry;
   View view;
   Fingerprint content = 0;  // See RegionKey.
+  std::optional<ColourField> colours;
 };
 
 // A holder to borrow tiles from. The scheduler gives its id, and the rest is filled in on the way out.
 struct Lender {
   HolderId id = 0;
   std::string name, address, ticket;
+  bool of_colours = false;
 };
 
 // Some stripes of one partial image.
@@ -66,6 +74,7 @@ struct Task {
   bool thrifty = false;         // Whether to spend more time on packing, for fewer bytes.
   float bytes = 0;              // Of the result, as the gateway expects them.
   std::vector<Lender> lenders;  // If there are any, its blocks are borrowed from them, the first one first.
+  std::vector<Fingerprint> colour_fingerprints;  // As `fingerprints`, if its subject has colours.
 };
 
 // What a holder spends on a task besides drawing it: messages, look-ups and set-up.

@@ -98,6 +98,7 @@ void encode_task(const Task& task, wire::Task& message) {
     run = end;
   }
   message.mutable_fingerprints()->Add(task.fingerprints.begin(), task.fingerprints.end());
+  message.mutable_colour_fingerprints()->Add(task.colour_fingerprints.begin(), task.colour_fingerprints.end());
   message.set_region(task.region);
   message.set_stripes(task.stripes);
   message.set_first_stripe(task.first_stripe);
@@ -110,6 +111,7 @@ void encode_task(const Task& task, wire::Task& message) {
     added.set_name(lender.name);
     added.set_address(lender.address);
     added.set_ticket(lender.ticket);
+    added.set_of_colours(lender.of_colours);
   }
 }
 
@@ -145,7 +147,7 @@ std::vector<Lender> decode_lenders(const wire::Task& message) {
   require_wire(message.lenders().empty() || message.region() == 0, "list of lenders");
   std::vector<Lender> lenders;
   for (const wire::Lender& lender : message.lenders())
-    lenders.push_back({0, lender.name(), lender.address(), lender.ticket()});
+    lenders.push_back({0, lender.name(), lender.address(), lender.ticket(), lender.of_colours()});
   return lenders;
 }
 
@@ -153,6 +155,7 @@ Task decode_task(const wire::Task& message, const Subject& subject) {
   require_wire(message.priority() < kPriorities && message.stripes() && message.first_stripe() < message.end_stripe() &&
                    message.end_stripe() <= static_cast<uint32_t>(stripe_count(subject.view.rays().height)),
                "task");
+  require_wire(message.colour_fingerprints_size() == (subject.colours ? message.fingerprints_size() : 0), "task");
   const IndexBox blocks = decode_blocks(message, subject.geometry);
   return {.id = message.id(),
           .priority = static_cast<Priority>(message.priority()),
@@ -167,7 +170,8 @@ Task decode_task(const wire::Task& message, const Subject& subject) {
           .effort = static_cast<float>(bounded(message.effort(), 1e14)),
           .thrifty = message.thrifty(),
           .bytes = static_cast<float>(bounded(message.bytes(), kMostBytes)),
-          .lenders = decode_lenders(message)};
+          .lenders = decode_lenders(message),
+          .colour_fingerprints = {message.colour_fingerprints().begin(), message.colour_fingerprints().end()}};
 }
 
 }  // namespace
@@ -181,6 +185,10 @@ wire::Order OrderEncoder::encode(const Order& order) {
   *message.mutable_timestep() = to_wire(subject.timestep);
   *message.mutable_geometry() = to_wire(subject.geometry);
   message.set_content(subject.content);
+  if (subject.colours) {
+    *message.mutable_colour_timestep() = to_wire(subject.colours->timestep);
+    message.set_colour_content(subject.colours->content);
+  }
   encode_view(subject.view, *message.mutable_view());
 
   const Transfer& transfer = subject.view.transfer;
@@ -203,9 +211,11 @@ Order OrderDecoder::decode(const wire::Order& message) {
   const wire::View& view = message.view();
   require_wire(view.transfer_slot() < kTransferSlots, "transfer slot");
   if (view.has_transfer()) transfers_[view.transfer_slot()] = decode_transfer(view.transfer());
-  Order order{message.frame(),
-              std::make_shared<const Subject>(from_wire(message.timestep()), from_wire(message.geometry()),
-                                              decode_view(view, transfers_[view.transfer_slot()]), message.content())};
+  std::optional<ColourField> colours;
+  if (message.has_colour_timestep()) colours = {from_wire(message.colour_timestep()), message.colour_content()};
+  Order order{message.frame(), std::make_shared<const Subject>(
+                                   from_wire(message.timestep()), from_wire(message.geometry()),
+                                   decode_view(view, transfers_[view.transfer_slot()]), message.content(), colours)};
   for (const wire::Task& task : message.tasks()) order.tasks.push_back(decode_task(task, *order.subject));
   order.reads_ahead = message.reads_ahead();
   order.market = decode_market(message.market());

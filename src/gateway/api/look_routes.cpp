@@ -44,6 +44,12 @@ Answer answer_with(const Expansion& expansion) {
   return json_answer({{"request", to_json(expansion.request)}, {"shorthand", expansion.shorthand}});
 }
 
+Async<> add_values(Call& call, const ReadyTimestep& timestep, std::optional<ValueHistogram>& together) {
+  const auto values = co_await call.api.resolver.values_of(timestep.facts);
+  const auto add = [&] { return std::optional(together ? ValueHistogram(*together, *values) : *values); };
+  together = co_await call.off_loop(add);
+}
+
 // The choices suit the voxels of several timesteps, taken together.
 Async<Answer> resolve_for_timesteps(Call& call, Json request) {
   const std::string dataset = JsonField(request)["dataset"].text();
@@ -54,15 +60,21 @@ Async<Answer> resolve_for_timesteps(Call& call, Json request) {
   request.erase("for_timesteps");
   request.emplace("timestep", std::ranges::min(timesteps));
   Geometry geometry;
-  std::optional<ValueHistogram> together;
+  const std::optional<std::string> colours = colour_dataset(request);
+  std::optional<ValueHistogram> together, colours_together;
   for (const uint32_t timestep : timesteps) {
     const ReadyTimestep ready = co_await call.api.keeper.ready_timestep(dataset, timestep);
-    const auto values = co_await call.api.resolver.values_of(ready.facts);
-    const auto add = [&] { return std::optional(together ? ValueHistogram(*together, *values) : *values); };
-    together = co_await call.off_loop(add);
+    co_await add_values(call, ready, together);
+    if (colours) {
+      const ReadyTimestep second = co_await call.api.resolver.colours_for(dataset, ready.facts, *colours);
+      co_await add_values(call, second, colours_together);
+    }
     geometry = ready.facts->geometry;
   }
-  const auto write = [&] { return answer_with(expand(std::move(request), geometry, quantile_of(together.value()))); };
+  const auto write = [&] {
+    return answer_with(expand(std::move(request), geometry, quantile_of(together.value()),
+                              colours_together ? quantile_of(*colours_together) : Quantile()));
+  };
   co_return co_await call.off_loop(write);
 }
 

@@ -33,18 +33,22 @@ void require_time_for(AwaitedSummaries summaries, double link_bytes_per_s, const
 }
 
 // Saved frames are compared by this, so it can never change. A copy of the data under another name has the same.
-std::string identity_of(const TimestepFacts& facts) {
+std::string identity_of(const ReadyTimestep& timestep) {
+  const TimestepFacts& facts = *timestep.facts;
   const Geometry& geometry = facts.geometry;
   std::vector<double> place;
   for (int axis = 0; axis < 3; ++axis) {
     place.insert(place.end(), {1.0 * geometry.shape[axis], geometry.origin[axis], geometry.spacing[axis]});
   }
-  return fmt::format("{:016x}", checksum(std::as_bytes(std::span(place)), facts.content));
+  const Fingerprint content =
+      timestep.colours ? content_of(std::array{facts.content, timestep.colours->facts->content}) : facts.content;
+  return fmt::format("{:016x}", checksum(std::as_bytes(std::span(place)), content));
 }
 
 }  // namespace
 
-ParsedRequest::ParsedRequest(Json request) : dataset(JsonField(request)["dataset"].text()) {
+ParsedRequest::ParsedRequest(Json request)
+    : dataset(JsonField(request)["dataset"].text()), colours(colour_dataset(request)) {
   if (const auto stated = JsonField(request).find("timestep")) timestep = stated->integer(0, UINT32_MAX);
   if (timestep && !needs_geometry(request)) {
     expansion = expand(std::move(request), {}, {});
@@ -57,22 +61,46 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
                                          std::optional<double> link_bytes_per_s) {
   std::optional<FrameLimit> frame;
   if (link_bytes_per_s) {
-    require_time_for(keeper_.fetch_summaries(request.dataset, request.timestep), *link_bytes_per_s, request);
+    AwaitedSummaries awaited = keeper_.fetch_summaries(request.dataset, request.timestep);
+    if (request.colours) {
+      const AwaitedSummaries more = keeper_.fetch_summaries(*request.colours, request.timestep);
+      awaited = {awaited.bytes + more.bytes, awaited.time + more.time};
+    }
+    require_time_for(awaited, *link_bytes_per_s, request);
     frame = {Clock::now(), static_cast<int>(limit_ms_of(request))};
   }
   ReadyTimestep ready = co_await keeper_.ready_timestep(request.dataset, request.timestep, frame);
+  if (request.colours) {
+    ReadyTimestep colours = co_await colours_for(request.dataset, ready.facts, *request.colours, frame);
+    ready.colours = std::make_shared<const ReadyTimestep>(std::move(colours));
+  }
   if (!request.expansion) {
     request.unexpanded["timestep"] = ready.facts->key.timestep;
-    std::shared_ptr<const ValueHistogram> values;
+    std::shared_ptr<const ValueHistogram> values, colour_values;
     if (needs_values(request.unexpanded)) values = co_await values_for(ready.facts, frame);
+    if (needs_colour_values(request.unexpanded)) colour_values = co_await values_for(ready.colours->facts, frame);
     const auto work = [&] {
-      return expand(std::move(request.unexpanded), ready.facts->geometry, values ? quantile_of(*values) : Quantile());
+      return expand(std::move(request.unexpanded), ready.facts->geometry, values ? quantile_of(*values) : Quantile(),
+                    colour_values ? quantile_of(*colour_values) : Quantile());
     };
     request.expansion = co_await threads_.run(std::move(sharer), work);
   }
-  request.expansion->request.data = identity_of(*ready.facts);
+  request.expansion->request.data = identity_of(ready);
   request.expansion->request.dataset_id = id_text(ready.facts->key.dataset);
+  if (ready.colours) request.expansion->request.colour_dataset_id = id_text(ready.colours->facts->key.dataset);
   co_return ResolvedRequest{std::move(*request.expansion), std::move(ready)};
+}
+
+Async<ReadyTimestep> Resolver::colours_for(std::string dataset, std::shared_ptr<const TimestepFacts> facts,
+                                           std::string colours, std::optional<FrameLimit> frame) {
+  try {
+    ReadyTimestep ready = co_await keeper_.ready_timestep(colours, facts->key.timestep, frame);
+    require_same_grid({dataset, facts->geometry}, {colours, ready.facts->geometry});
+    co_return ready;
+  } catch (const Fault& fault) {
+    if (fault.kind == FaultKind::unavailable) throw;
+    throw Fault(fault.kind, fault.reason, fmt::format("colour_by: {}", fault.what()));
+  }
 }
 
 Async<> Resolver::count(std::shared_ptr<const TimestepFacts> facts, std::shared_ptr<Count> into) {

@@ -24,6 +24,7 @@ struct ParsedRequest {
   explicit ParsedRequest(Json request);
 
   std::string dataset;
+  std::optional<std::string> colours;  // The dataset that it is coloured by.
   std::optional<uint32_t> timestep;
   std::optional<Expansion> expansion;
   Json unexpanded;  // If there is no expansion yet.
@@ -39,6 +40,10 @@ class Resolver {
   // or histogram would take too long, or do not come.
   Async<ResolvedRequest> resolve(std::string sharer, ParsedRequest request,
                                  std::optional<double> link_bytes_per_s = std::nullopt);
+
+  // The same timestep of the dataset that it is to be coloured by. Throws likewise.
+  Async<ReadyTimestep> colours_for(std::string dataset, std::shared_ptr<const TimestepFacts> facts, std::string colours,
+                                   std::optional<FrameLimit> frame = std::nullopt);
 
   // Null if the deadline passes first. The counting goes on.
   Async<std::shared_ptr<const ValueHistogram>> values_of(std::shared_ptr<const TimestepFacts> facts,

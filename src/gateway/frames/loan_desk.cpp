@@ -9,9 +9,9 @@ namespace {
 constexpr size_t kMostKeyBytes = 64;
 
 // Just the blocks that the task draws.
-wire::LoanTerms terms_for(const Subject& subject, const Task& task) {
+wire::LoanTerms terms_for(const Subject& subject, const Task& task, const Lender& lender) {
   wire::LoanTerms terms;
-  *terms.mutable_of() = to_wire(subject.timestep);
+  *terms.mutable_of() = to_wire(lender.of_colours && subject.colours ? subject.colours->timestep : subject.timestep);
   *terms.mutable_geometry() = to_wire(subject.geometry);
   for (int64_t n = 0; n < task.blocks.count(); ++n) {
     if ((*task.levels)[n] != kMissing) terms.add_blocks(subject.geometry.block_id(task.blocks.at(n)));
@@ -58,7 +58,7 @@ std::optional<Order> LoanDesk::with_tickets(HolderId borrower, const Order& orde
       if (!bearer || !member || key == keys_.end()) continue;  // It has just gone, and the borrower passes over it.
       lender.name = member->name;
       lender.address = member->address;
-      lender.ticket = make_ticket(key->second, bearer->name, terms_for(*order.subject, task));
+      lender.ticket = make_ticket(key->second, bearer->name, terms_for(*order.subject, task, lender));
     }
   }
   return filled;

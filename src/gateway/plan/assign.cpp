@@ -8,6 +8,7 @@
 #include "common/protocol/frame.h"
 #include "common/volume/effort.h"
 #include "gateway/plan/borrowing.h"
+#include "gateway/plan/colours.h"
 
 namespace dlvr {
 namespace {
@@ -134,8 +135,8 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::
   for (Level region = finest; region > 0; --region) {
     const IndexBox cell = geometry.cell_around(piece.box.low, region_edge(geometry.block, region));
     if (!cell.contains(piece.box)) continue;
-    const RegionKey key = timestep_.facts->region(region, geometry.block_id(cell.low));
-    for (const HolderId holder : fleet_.region_holders(key)) add(holder, region);
+    for (const HolderId holder : region_holders(fleet_, timestep_, region, geometry.block_id(cell.low)))
+      add(holder, region);
   }
   const auto entries = ranked_view_.entries(piece);
   for (const HolderId holder : replicas(entries.front())) {
@@ -170,7 +171,7 @@ bool Assigner::is_lost(const Piece& piece) const {
       IndexBox& cell = last_cells[region];
       if (cell.contains(IndexBox::of(entry.at))) continue;
       cell = facts.geometry.cell_around(entry.at, region_edge(facts.geometry.block, region));
-      if (has_any(fleet_.region_holders(facts.region(region, facts.geometry.block_id(cell.low))))) return false;
+      if (has_any(region_holders(fleet_, timestep_, region, facts.geometry.block_id(cell.low)))) return false;
     }
   }
   return true;
@@ -326,6 +327,7 @@ Task Assigner::task_for(const PieceEstimate& estimate, std::shared_ptr<const std
     task.fingerprints.push_back(facts.fingerprints[facts.geometry.block_id(task.blocks.at(n))]);
   }
   for (const HolderId lender : share.lenders) task.lenders.push_back({lender});
+  if (timestep_.colours && !task.region) add_colours(fleet_, *timestep_.colours, share.by.holder, task);
   return task;
 }
 

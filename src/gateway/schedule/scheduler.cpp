@@ -298,8 +298,10 @@ const std::shared_ptr<const Subject>& Scheduler::subject_of(Frame& frame, RayGri
   const TimestepFacts& facts = *frame.timestep.facts;
   View view = frame.request.view;
   view.fewer_rays = fewer_rays_of(view.pixels(), grid);
+  std::optional<ColourField> colours;
+  if (const auto& second = frame.timestep.colours) colours = {second->facts->key, second->facts->content};
   return frame.subjects[grid] =
-             std::make_shared<const Subject>(facts.key, facts.geometry, std::move(view), facts.content);
+             std::make_shared<const Subject>(facts.key, facts.geometry, std::move(view), facts.content, colours);
 }
 
 void Scheduler::send_orders(Frame& frame) {

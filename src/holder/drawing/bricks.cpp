@@ -71,6 +71,13 @@ IndexBox blocks_drawn(const Job& job, const BrickKey& key) {
 // A brick grows by a voxel at each face of the volume.
 size_t room_for(const IndexBox& box) { return size_t{1} * (box.size(0) + 2) * (box.size(1) + 2) * (box.size(2) + 2); }
 
+Scene scene_of(const IndexBox& blocks, std::vector<std::shared_ptr<const Brick>> by_offset) {
+  Scene scene{blocks, std::move(by_offset)};
+  scene.colours.assign(scene.bricks.begin() + blocks.count(), scene.bricks.end());
+  scene.bricks.resize(blocks.count());
+  return scene;
+}
+
 }  // namespace
 
 // What a fetch keeps in memory until it is drawn.
@@ -90,14 +97,15 @@ BrickReader::BrickReader(Store& store, BrickCache& brick_cache)
   });
 }
 
-std::shared_ptr<const TileChooser> BrickReader::chooser_for(const std::shared_ptr<const Subject>& subject) {
+std::shared_ptr<const TileChooser> BrickReader::chooser_for(const Job& job, const Fetch& fetch) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [known, chooser] : recent_choosers_) {
-    if (known == subject) return chooser;
+  for (const auto& [subject, of_colours, chooser] : recent_choosers_) {
+    if (subject == job.subject && of_colours == fetch.is_of_colours) return chooser;
   }
   if (recent_choosers_.size() == kChoosersKept) recent_choosers_.pop_back();
-  return recent_choosers_.emplace_front(subject, std::make_shared<TileChooser>(subject->geometry, subject->view))
-      .second;
+  auto chooser = make_chooser(*job.subject, fetch.is_of_colours);
+  recent_choosers_.emplace_front(job.subject, fetch.is_of_colours, chooser);
+  return chooser;
 }
 
 bool BrickReader::is_worth_keeping(const Fetch& fetch) const {
@@ -107,7 +115,7 @@ bool BrickReader::is_worth_keeping(const Fetch& fetch) const {
 TileSelection BrickReader::choose(const Job& job, const Fetch& fetch, const TileIndex& index) {
   if (job.is_wish) return index.everything();
   const Task& task = job.task;
-  return chooser_for(job.subject)
+  return chooser_for(job, fetch)
       ->choose(index, fetch.key.level, blocks_drawn(job, fetch.key),
                {task.first_stripe, task.end_stripe, task.stripes});
 }
@@ -149,7 +157,7 @@ FetchState BrickReader::look_up(const Job& job, Fetch& fetch) {
     const auto& decoded = *static_cast<const Decoded*>(kept->data.get());
     const auto serves = [&] {
       return covers(decoded.depths, choose(job, fetch, *decoded.index)) &&
-             chooser_for(job.subject)->usable(*decoded.index, fetch.key.level, decoded.depths) == decoded.depths;
+             chooser_for(job, fetch)->usable(*decoded.index, fetch.key.level, decoded.depths) == decoded.depths;
     };
     if (fits(job, fetch.key, *decoded.index) && (decoded.is_whole || (!job.is_wish && serves())))
       held->brick = decoded.brick;
@@ -258,7 +266,7 @@ std::shared_ptr<const Brick> BrickReader::decode(const Job& job, const Fetch& fe
   Voxels voxels{fetch.key.level, box, {}};
   reserve_huge(voxels.values, room_for(box));
   voxels.values.resize(box.count());
-  const TileSelection depths = chooser_for(job.subject)->usable(tiles.index(), fetch.key.level, tiles.depths());
+  const TileSelection depths = chooser_for(job, fetch)->usable(tiles.index(), fetch.key.level, tiles.depths());
   tiles.decode(depths, box, voxels.values);
   auto brick = make_brick(geometry, std::move(voxels));
   offer_decoded(fetch, tiles, depths, brick);
@@ -283,15 +291,15 @@ void BrickReader::decode_ahead(const Job& job, const Fetch& fetch) {
 }
 
 Scene BrickReader::scene_for(Job& job) {
-  if (job.borrowed) return {job.task.blocks, job.borrowed(job)};
-  Scene scene{job.task.blocks, std::vector<std::shared_ptr<const Brick>>(job.task.levels->size())};
+  if (job.borrowed) return scene_of(job.task.blocks, job.borrowed(job));
+  std::vector<std::shared_ptr<const Brick>> bricks(brick_offsets(job));
   std::array<std::shared_ptr<const Brick>, kLevels> latest;
   auto fetch = job.fetches.begin();
   for_each_brick(*job.subject, job.task, [&](size_t offset, const BrickKey& key, bool is_new) {
     if (is_new) latest[key.level] = std::move(decoded(job, *fetch++).brick);
-    scene.bricks[offset] = latest[key.level];
+    bricks[offset] = latest[key.level];
   });
-  return scene;
+  return scene_of(job.task.blocks, std::move(bricks));
 }
 
 }  // namespace dlvr

@@ -41,7 +41,7 @@ class BrickReader {
  private:
   struct Held;
 
-  std::shared_ptr<const TileChooser> chooser_for(const std::shared_ptr<const Subject>& subject);
+  std::shared_ptr<const TileChooser> chooser_for(const Job& job, const Fetch& fetch);
   bool is_worth_keeping(const Fetch& fetch) const;
   bool keeps_at_once(const Fetch& fetch, size_t bytes) const;
   void keep_decoded(const Job& job, const Fetch& fetch, Held& held);
@@ -58,7 +58,7 @@ class BrickReader {
   BrickCache& cache_;
   const std::shared_ptr<SpareBuffers> spares_;  // Bricks may outlive the reader.
   std::mutex mutex_;
-  std::deque<std::pair<std::shared_ptr<const Subject>, std::shared_ptr<const TileChooser>>> recent_choosers_;
+  std::deque<std::tuple<std::shared_ptr<const Subject>, bool, std::shared_ptr<const TileChooser>>> recent_choosers_;
 };
 
 }  // namespace dlvr

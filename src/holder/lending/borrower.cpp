@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/fault.h"
-#include "common/tiles/tile_chooser.h"
 
 namespace dlvr {
 namespace {
@@ -22,10 +21,12 @@ bool are_met(std::span<const Need> needs) { return std::ranges::all_of(needs, &N
 std::vector<Need> Borrower::needs_of(const Job& job) const {
   const Geometry& geometry = job.subject->geometry;
   const Task& task = job.task;
-  const auto chooser = std::make_shared<const TileChooser>(geometry, job.subject->view);
+  const auto first = make_chooser(*job.subject, false);
+  const auto second = job.subject->colours ? make_chooser(*job.subject, true) : nullptr;
   const StripeRange stripes{task.first_stripe, task.end_stripe, task.stripes};
   std::vector<Need> needs;
-  for_each_brick(*job.subject, task, [&](size_t, const BrickKey& key, bool) {
+  for_each_brick(*job.subject, task, [&](size_t offset, const BrickKey& key, bool) {
+    const auto chooser = is_of_colours(job, offset) ? second : first;
     const IndexBox block = IndexBox::of(geometry.block_at(key.corner));
     const auto choose = [=](const TileIndex& index) { return chooser->choose(index, key.level, block, stripes); };
     needs.push_back({key, choose});
@@ -34,12 +35,11 @@ std::vector<Need> Borrower::needs_of(const Job& job) const {
   return needs;
 }
 
-Async<> Borrower::fetch(const Job& job, std::vector<Need>& needs) {
-  const Time deadline = Clock::now() + job.task.time_left;
+Async<> Borrower::fetch(const Job& job, std::span<Need> needs, bool of_colours, Time deadline) {
   const auto patience = [&] { return std::min((deadline - Clock::now()) / 2, kLongestPatience); };
   const auto goes_on = [&] { return !are_met(needs) && !job.cancelled && Clock::now() < deadline; };
   for (const Lender& lender : job.task.lenders) {
-    if (lender.ticket.empty() || !goes_on()) continue;
+    if (lender.ticket.empty() || lender.of_colours != of_colours || !goes_on()) continue;
     try {
       const ConnectionPtr connection =
           co_await endpoint_.dial_shared(lender.address, Role::holder, lender.name, patience());
@@ -58,7 +58,7 @@ Async<> Borrower::fetch(const Job& job, std::vector<Need>& needs) {
 
 void Borrower::keep(std::span<const Need> needs) {
   for (const Need& need : needs) {
-    if (need.held) borrowed_.keep(need.key, *need.held, Clock::now());
+    if (need.held && !need.is_own) borrowed_.keep(need.key, *need.held, Clock::now());
   }
   lending_.tell_gateways();
 }
@@ -66,12 +66,16 @@ void Borrower::keep(std::span<const Need> needs) {
 Async<MakeBricks> Borrower::borrow(std::shared_ptr<const Job> job) {
   std::vector<Need> needs = needs_of(*job);
   const Time began = Clock::now();
-  co_await fetch(*job, needs);
+  const bool has_colours = job->subject->colours.has_value();
+  if (has_colours) co_await lending_.take_own(job->subject->geometry, needs);
+  const size_t of_first = needs.size() / (has_colours ? 2 : 1);
+  co_await fetch(*job, std::span(needs).first(of_first), false, began + job->task.time_left);
+  if (has_colours) co_await fetch(*job, std::span(needs).subspan(of_first), true, began + job->task.time_left);
   spdlog::debug("loan for frame {} task {} {} after {} ms", job->frame, job->task.id,
                 are_met(needs) ? "came" : "failed", (Clock::now() - began) / 1ms);
   if (!are_met(needs)) co_return nullptr;
   MakeBricks make = [this, needs = std::move(needs)](const Job& drawn) {
-    std::vector<std::shared_ptr<const Brick>> bricks(drawn.task.levels->size());
+    std::vector<std::shared_ptr<const Brick>> bricks(brick_offsets(drawn));
     auto need = needs.begin();
     for_each_brick(*drawn.subject, drawn.task, [&](size_t offset, const BrickKey&, bool) {
       bricks[offset] = decode_(drawn.subject->geometry, need->key.level, need->held->tiles, need->wanted);

@@ -19,7 +19,7 @@ class Borrower {
 
  private:
   std::vector<Need> needs_of(const Job& job) const;
-  Async<> fetch(const Job& job, std::vector<Need>& needs);
+  Async<> fetch(const Job& job, std::span<Need> needs, bool of_colours, Time deadline);
   void keep(std::span<const Need> needs);
 
   Endpoint& endpoint_;

@@ -60,6 +60,18 @@ Async<Parcel<wire::Loan>> LendingService::serve(Incoming<wire::Borrow> call) {
   co_return loan;
 }
 
+Async<> LendingService::take_own(const Geometry& geometry, std::span<Need> needs) {
+  const auto work = [&] {
+    for (Need& need : needs) {
+      std::optional<CheckedTiles> tiles = own_(need.key, geometry, need.choose);
+      need.is_own = tiles.has_value();
+      if (tiles) need.hold(std::move(*tiles));
+    }
+    pace_();
+  };
+  co_await run_on(reader_, work);
+}
+
 void LendingService::tell_gateways() {
   if (const wire::Lending changes = borrowed_.take_changes(); changes.bricks_size() > 0) broadcast(changes);
 }

@@ -17,6 +17,9 @@ class LendingService {
   // `own` may block. `pace` is called on the same thread, after each loan.
   LendingService(Node& node, BorrowedTiles& borrowed, FindTiles own, std::function<void()> pace);
 
+  // Meets those needs that the holder can from its own blocks.
+  Async<> take_own(const Geometry& geometry, std::span<Need> needs);
+
   // Call it when the holder has borrowed more.
   void tell_gateways();
 

@@ -26,6 +26,7 @@ struct Need {
   ChooseTiles choose;
   std::optional<CheckedTiles> held;
   TileSelection wanted;  // Follows `held`'s index.
+  bool is_own = false;
 
   void hold(CheckedTiles tiles);
   bool is_met() const { return held && covers(held->tiles.depths(), wanted); }

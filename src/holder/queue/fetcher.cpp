@@ -38,9 +38,9 @@ void Fetcher::Tally::add(const Fetch& fetch) {
 }
 
 void Fetcher::provide_for(Job& job) {
-  for_each_brick(*job.subject, job.task, [&](size_t, const BrickKey& key, bool is_new) {
+  for_each_brick(*job.subject, job.task, [&](size_t offset, const BrickKey& key, bool is_new) {
     if (!is_new) return;
-    Fetch& fetch = job.fetches.emplace_back(key, brick_bytes(job.subject->geometry, key));
+    Fetch& fetch = job.fetches.emplace_back(key, brick_bytes(job.subject->geometry, key), is_of_colours(job, offset));
     if (!job.is_wish) cache_.note_use(key);
     fetch.state = look_up_ ? look_up_(job, fetch) : cache_.find(key, BrickForm::coded) ? FetchState{0} : FetchState{};
     fetch.was_cached = fetch.state.bytes_left.has_value();

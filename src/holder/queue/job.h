@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/protocol/work.h"
+#include "common/tiles/tile_chooser.h"
 
 namespace dlvr {
 
@@ -30,6 +31,7 @@ struct Fetch {
 
   BrickKey key;
   size_t brick_bytes = 0;  // Of the whole brick, as floats.
+  bool is_of_colours = false;
   FetchState state;
   bool was_cached = false;  // Some of it, when the job came.
   size_t bytes_read = 0;
@@ -37,7 +39,7 @@ struct Fetch {
 };
 
 struct Job;
-// Gives the brick for each block of the job's box. It may throw a Fault.
+// Gives the brick for each offset of for_each_brick. It may throw a Fault.
 using MakeBricks = std::function<std::vector<std::shared_ptr<const Brick>>(const Job&)>;
 
 struct Job {
@@ -53,14 +55,14 @@ struct Job {
   std::shared_ptr<void> workspace;  // For whoever draws.
 };
 
-// Calls visit(offset in the box, key, whether the key is new) for each block that is drawn.
 template <class Visit>
-void for_each_brick(const Subject& subject, const Task& task, Visit visit) {
+void for_each_brick_of(const TimestepKey& timestep, Fingerprint content, const std::vector<Fingerprint>& fingerprints,
+                       const Subject& subject, const Task& task, Visit visit) {
   const std::vector<Level>& levels = *task.levels;
-  BrickKey key = brick_around(subject.timestep, subject.geometry, task.blocks.low, task.region, 0);
-  key.fingerprint = subject.content;
+  BrickKey key = brick_around(timestep, subject.geometry, task.blocks.low, task.region, 0);
+  key.fingerprint = content;
   std::array<bool, kLevels> seen{};
-  auto fingerprint = task.fingerprints.begin();
+  auto fingerprint = fingerprints.begin();
   for (size_t n = 0; n < levels.size(); ++n) {
     if (levels[n] == kMissing) continue;
     key.level = levels[n];
@@ -71,5 +73,24 @@ void for_each_brick(const Subject& subject, const Task& task, Visit visit) {
     visit(n, key, !task.region || !std::exchange(seen[key.level], true));
   }
 }
+
+// Calls visit(offset in the box, key, whether the key is new) for each block that is drawn. Any colours follow, as if
+// they were a second box after the first.
+template <class Visit>
+void for_each_brick(const Subject& subject, const Task& task, Visit visit) {
+  for_each_brick_of(subject.timestep, subject.content, task.fingerprints, subject, task, visit);
+  if (!subject.colours) return;
+  for_each_brick_of(
+      subject.colours->timestep, subject.colours->content, task.colour_fingerprints, subject, task,
+      [&](size_t offset, const BrickKey& key, bool is_new) { visit(task.levels->size() + offset, key, is_new); });
+}
+
+inline std::shared_ptr<const TileChooser> make_chooser(const Subject& subject, bool of_colours) {
+  return std::make_shared<const TileChooser>(of_colours ? TileChooser::for_colours(subject.geometry, subject.view)
+                                                        : TileChooser(subject.geometry, subject.view));
+}
+
+inline size_t brick_offsets(const Job& job) { return job.task.levels->size() * (job.subject->colours ? 2 : 1); }
+inline bool is_of_colours(const Job& job, size_t offset) { return offset >= job.task.levels->size(); }
 
 }  // namespace dlvr

@@ -42,6 +42,7 @@ struct ReadyTimestep {
   Homes replicas;
   // What is on record now, or null. Only for the gateway's loop.
   std::function<Homes()> newest_replicas = [] { return nullptr; };
+  std::shared_ptr<const ReadyTimestep> colours;  // The field that the frame is coloured by, or null.
 };
 
 }  // namespace dlvr
