@@ -15,7 +15,7 @@ export class Axis {
 
   /**
    * Whether it lays out this style's range.
-   * @param {Style} style
+   * @param {Pick<Style, "scale" | "range" | "linear_width">} style
    */
   fits({ scale, range, linear_width }) {
     const isSameScale =

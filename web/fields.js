@@ -15,6 +15,12 @@ export function onView(model, show) {
   return update;
 }
 
+/** @param {Model} model @param {HTMLInputElement} slider @param {(view: View) => void} edit */
+export function onSlide(model, slider, edit) {
+  slider.oninput = () => model.change(edit, true);
+  slider.onchange = () => model.change(edit);
+}
+
 /**
  * @param {Model} model @param {HTMLInputElement} field @param {(value: number) => void} take
  * @returns {(text: string) => void} Shows a value in it.

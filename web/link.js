@@ -2,7 +2,20 @@
 
 import { without } from "./edits.js";
 
-const KEYS = /** @type {const} */ (["timestep", "limit_ms", "camera", "transfer", "clip", "background", "slice"]);
+const KEYS = /** @type {const} */ ([
+  "timestep",
+  "limit_ms",
+  "camera",
+  "transfer",
+  "clip",
+  "background",
+  "slice",
+  "cut",
+  "surfaces",
+  "lighting",
+  "colour_by",
+  "transparent",
+]);
 
 const CHANGE_PERIOD_MS = 500;
 const BURST = 30;

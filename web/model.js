@@ -33,6 +33,11 @@ export class Model extends EventTarget {
   view;
   /** @type {Axis | undefined} */
   axis;
+  /**
+   * That of the field in `colour_by`.
+   * @type {Axis | undefined}
+   */
+  colourAxis;
   passing = false;
   /**
    * Those under way, the oldest first.
@@ -43,7 +48,7 @@ export class Model extends EventTarget {
   spentMs = 0;
   problem = "";
   #gateways;
-  #wantedAxis = "";
+  #wantedAxes = { axis: "", colourAxis: "" };
   #axisData = "";
   #catalogsAsked = 0;
   #catalogShown = 0;
@@ -69,6 +74,16 @@ export class Model extends EventTarget {
   /** The very one that the view was made for, unless it has been deleted. */
   get dataset() {
     return this.datasets.find(({ id, name }) => id === this.view?.dataset_id && name === this.view.dataset);
+  }
+
+  /** The others on its grid that were put beside it, or beside one of those. */
+  get fieldsBeside() {
+    const group = new Set([this.view?.dataset]);
+    for (const member of group) {
+      for (const { name, beside } of this.datasets)
+        if (beside && [name, beside].includes(member ?? "")) group.add(name).add(beside);
+    }
+    return this.datasets.filter(({ name }) => name !== this.view?.dataset && group.has(name) && this.#sharesGrid(name));
   }
 
   /** The one that has taken its name. */
@@ -104,7 +119,7 @@ export class Model extends EventTarget {
     this.#catalogShown = turn;
     [this.datasets, this.colormaps] = answers;
     this.dispatchEvent(new Event("catalog"));
-    if (!this.passing) this.#loadAxis();
+    if (!this.passing) this.#loadAxes();
   }
 
   /** @param {(view: View) => void} edit */
@@ -128,8 +143,8 @@ export class Model extends EventTarget {
       if (!view.camera.focus || !view.transfer.curve) throw new Error("a link must hold an orbit and a style");
       const carriesOver = (/** @type {string} */ setting) =>
         view.dataset_id === this.view?.dataset_id ||
-        /^(limit_ms|background|transfer.colormap|transfer.opacity)/.test(setting) ||
-        (this.#sharesGrid(view.dataset) && /^(camera|clip|slice)/.test(setting));
+        /^(limit_ms|background|transparent|transfer.colormap|transfer.opacity)/.test(setting) ||
+        (this.#sharesGrid(view.dataset) && /^(camera|clip|cut|slice)/.test(setting));
       return withSettings(view, this.view ?? view, newer.filter(carriesOver));
     };
     await this.#choose(wish, merge, Boolean(this.view));
@@ -163,7 +178,8 @@ export class Model extends EventTarget {
       const moment = view.own.moment ?? { dataset: from, timestep: view.timestep };
       const own = { ...view.own, moment, style: last?.own.style ?? {} };
       const timestep = nearestTimestep(to, moment.dataset, moment.timestep);
-      return { ...view, dataset, dataset_id: to.id, timestep, transfer: last?.transfer, own };
+      const { transfer, surfaces, colour_by } = last ?? {};
+      return { ...view, dataset, dataset_id: to.id, timestep, transfer, surfaces, colour_by, own };
     }
     const isReady = last && to.ready.includes(last.timestep);
     return { ...(isReady ? last : { dataset }), limit_ms: view?.limit_ms, background: view?.background };
@@ -188,9 +204,14 @@ export class Model extends EventTarget {
     return this.#rechoose("transfer", (view) => restyled(view, changes(view.transfer)));
   }
 
+  /** @param {any} colour_by The gateway chooses what it leaves out. */
+  colourBy(colour_by) {
+    return this.#rechoose("colour_by", (view) => ({ ...view, colour_by }));
+  }
+
   /**
    * Has the gateway choose one part of the view anew.
-   * @param {"camera" | "transfer"} part
+   * @param {"camera" | "transfer" | "colour_by"} part
    * @param {(view: View) => Wish} wish Is called once the earlier choices have been made.
    */
   #rechoose(part, wish) {
@@ -308,7 +329,7 @@ export class Model extends EventTarget {
     this.#lastViews.set(view.dataset_id, view);
     this.passing = passing;
     this.dispatchEvent(new Event("change"));
-    if (!passing) this.#loadAxis();
+    if (!passing) this.#loadAxes();
   }
 
   /** @param {View} view Of the model. */
@@ -316,27 +337,35 @@ export class Model extends EventTarget {
     return `${this.dataset?.id} ${view.timestep}`;
   }
 
-  /** One that fails is asked for again with the next list of datasets. */
-  async #loadAxis() {
+  #loadAxes() {
     const view = this.view;
     if (!view || !this.dataset) return;
-    const { scale, range, linear_width } = view.transfer;
+    this.#loadAxis("axis", view, view.transfer);
+    if (view.colour_by?.range)
+      this.#loadAxis("colourAxis", { ...view, dataset: view.colour_by.dataset }, view.colour_by);
+  }
+
+  /**
+   * One that fails is asked for again with the next list of datasets.
+   * @param {"axis" | "colourAxis"} which @param {View} view @param {Parameters<Axis["fits"]>[0]} style
+   */
+  async #loadAxis(which, view, { scale, range, linear_width }) {
     const query = new URLSearchParams({ scale, range: range.join(), bins: "150" });
     if (linear_width) query.set("linear_width", String(linear_width));
     const path = `${timestepPath(view)}/histogram?${query}`;
     const data = this.#dataOf(view);
     const wanted = `${data} ${path}`;
-    if (wanted === this.#wantedAxis) return;
-    this.#wantedAxis = wanted;
+    if (wanted === this.#wantedAxes[which]) return;
+    this.#wantedAxes[which] = wanted;
     const histogram = await this.#gateways.call(path).catch((error) => {
-      if (wanted !== this.#wantedAxis) return;
-      this.#wantedAxis = "";
+      if (wanted !== this.#wantedAxes[which]) return;
+      this.#wantedAxes[which] = "";
       if (view.slice) this.report(error);
       else console.warn("no histogram", error); // The frame fails for the same cause, and that is reported.
     });
-    if (wanted !== this.#wantedAxis) return;
-    this.axis = new Axis(histogram);
-    this.#axisData = data;
+    if (wanted !== this.#wantedAxes[which]) return;
+    this[which] = new Axis(histogram);
+    if (which === "axis") this.#axisData = data;
     this.dispatchEvent(new Event("axis"));
   }
 }

@@ -1,7 +1,8 @@
 // The side panel: each control changes the model, and is shown anew from it.
 
 import { button, byId, input, make, select } from "./dom.js";
-import { addLimitField, addRangeFields, onView } from "./fields.js";
+import { addLimitField, addRangeFields, onSlide, onView } from "./fields.js";
+import { addFigureControls } from "./figure.js";
 import { joinColormap, splitColormap } from "./model.js";
 import { FLOAT32_DIGITS, clamp, digitsFor, formatCount, formatValue, rounded } from "./numbers.js";
 import { centreOf, formatCoordinate, voxelAt } from "./plane.js";
@@ -16,6 +17,7 @@ export function addPanel(model) {
   addStyleControls(model);
   addLimitField(model);
   addRangeFields(model);
+  addFigureControls(model);
   addClipControls(model);
   addCameraControls(model);
   model.addEventListener("change", () => byId("controls").removeAttribute("disabled"));
@@ -24,12 +26,6 @@ export function addPanel(model) {
 /** @param {Model} model @param {(view: View, dataset: Dataset) => void} show */
 function onChange(model, show) {
   onView(model, (view) => model.dataset && show(view, model.dataset));
-}
-
-/** @param {Model} model @param {HTMLInputElement} slider @param {(view: View) => void} edit */
-function onSlide(model, slider, edit) {
-  slider.oninput = () => model.change(edit, true);
-  slider.onchange = () => model.change(edit);
 }
 
 /** @param {Model} model */

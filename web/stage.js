@@ -172,10 +172,16 @@ export class Stage {
 
   /** The model's axis serves only while it lays out the frame's own range. */
   #showColourBar() {
-    const [axis, view, dataset] = [this.#model.axis, this.view, this.#dataset];
+    let [axis, view, dataset] = [this.#model.axis, this.view, this.#dataset];
+    if (view?.colour_by && !view.slice) {
+      const { dataset: second, ...style } = view.colour_by;
+      view = { ...view, transfer: { ...view.transfer, ...style, layers: [] } };
+      axis = style.range && this.#model.colourAxis;
+      dataset = this.#model.datasets.find(({ name }) => name === second);
+    }
     const fits = axis && view && axis.fits(view.transfer);
     byId("colour-bar").hidden = !fits || !dataset;
-    if (!fits || !dataset) return;
+    if (!axis || !view || !fits || !dataset) return;
     byId("colour-bar-title").textContent = (dataset.field || "value") + (dataset.units && ` (${dataset.units})`);
     byId("colour-bar-colours").style.background = this.#model.gradient(view, axis);
     axis.showTicks(byId("colour-bar-ticks"));

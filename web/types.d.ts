@@ -75,6 +75,12 @@ interface View {
   transfer: Style;
   clip?: { min: number[]; max: number[] };
   background?: number[];
+  cut?: { octant?: number[]; centre?: number[]; planes?: { point: number[]; normal: number[] }[]; box?: object };
+  surfaces?: { value: number; fill?: string }[];
+  lighting?: object;
+  /** A link may have points in place of the style. */
+  colour_by?: { dataset: string } & Pick<Style, "colormap" | "scale" | "range" | "linear_width">;
+  transparent?: boolean;
   slice?: Slice;
 }
 
@@ -113,6 +119,7 @@ interface Notice {
 }
 
 interface Dataset {
+  beside?: string;
   id: string;
   name: string;
   shape: number[];

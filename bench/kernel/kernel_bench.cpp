@@ -8,6 +8,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "../figures.h"
 #include "common/base/machine.h"
 #include "common/base/parallel.h"
 #include "common/volume/keys.h"
@@ -37,6 +38,7 @@ struct Loader {
   int every = 13;
   double near = 0;  // If set, level 0 is only the scenes whose middles are this near to `eye`.
   Vec3 eye{};
+  bool has_colours = false;  // A copy of the field is the second.
 
   // One level of some blocks, as a single array.
   Voxels read_level(const IndexBox& blocks, Level level, std::vector<ValueRange>& ranges) const {
@@ -79,6 +81,9 @@ struct Loader {
       while (std::ssize(scene.bricks) < scene.blocks.count()) {
         scene.bricks.push_back(brick_of(IndexBox::of(scene.blocks.at(scene.bricks.size()))));
       }
+      for (size_t block = 0; has_colours && block < scene.bricks.size(); ++block)
+        scene.colours.push_back(level > 0 && block > 0 ? scene.colours[0]
+                                                       : make_brick(geometry, scene.bricks[block]->voxels));
       sample.scenes.push_back(std::move(scene));
     }
     sample.share = 1.0 * sample.scenes.size() / cubes.size();
@@ -134,6 +139,10 @@ int main(int argc, char** argv) {
   int block = 32, every = 13, runs = 3;
   double near = 0;
   app.add_option("--levels", levels)->check(CLI::Range(0, 3));
+  std::vector<std::string> figures{"plain"};
+  bool has_colours = false;
+  app.add_option("--figures", figures)->check(CLI::IsMember(kFigures));
+  app.add_flag("--colour-by", has_colours, "Take the colours from a second field");
   app.add_option("--block", block);
   app.add_option("--every", every, "Where there are over 100 scenes, draw one in so many")->check(CLI::PositiveNumber);
   app.add_option("--near", near, "At level 0, draw only the scenes this many voxels from the inside view's camera");
@@ -146,7 +155,8 @@ int main(int argc, char** argv) {
   const auto source = bench.open();
   const Geometry geometry{source->shape(), block};
   validate(geometry);
-  const Loader loader{*source, geometry, every, near, bench.view("inside", "fog", geometry.shape[0]).camera.position};
+  const Loader loader{*source,    geometry, every, near, bench.view("inside", "fog", geometry.shape[0]).camera.position,
+                      has_colours};
   std::list<Sample> samples;
   std::vector<Trial> trials;
   for (const int level : levels) {
@@ -154,14 +164,20 @@ int main(int argc, char** argv) {
     fmt::print("level {}: {:.0f} ms to make every brick\n", level, sample.brick_ms / sample.share);
     for (const std::string& view : bench.views) {
       for (const std::string& transfer : bench.transfers) {
-        trials.push_back({sample, fmt::format("{:5} {:9}{:8}", level, view, transfer),
-                          bench.view(view, transfer, geometry.shape[0])});
+        View plain = bench.view(view, transfer, geometry.shape[0]);
+        if (has_colours) plain.colour_by = {"", {Scale::log}};
+        for (int n = 0; has_colours && n <= 32; ++n)
+          plain.colour_by->colours.points.push_back({0.001 * std::pow(3e5, n / 32.0), {n / 32.0, 0.5, 1 - n / 32.0}});
+        for (const std::string& figure : figures) {
+          trials.push_back({sample, fmt::format("{:5} {:9}{:9}{:7}", level, view, transfer, figure),
+                            as_figure(plain, figure, geometry.shape[0])});
+        }
       }
     }
   }
   for (int run = 0; run < runs; ++run) {
     for (Trial& trial : trials) trial.run(geometry);
   }
-  fmt::print("level view     transfer      ms ns/effort  crossed  samples   pieces    exact   tinted\n");
+  fmt::print("level view     transfer figure       ms ns/effort  crossed  samples   pieces    exact   tinted\n");
   for (const Trial& trial : trials) trial.report();
 }

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <map>
 
+#include "../figures.h"
 #include "plans.h"
 #include "tools/source/synthetic.h"
 #include "truth.h"
@@ -68,13 +69,14 @@ void print_summary(const std::string& name, const std::vector<Verdict>& verdicts
 }  // namespace dlvr
 
 int main(int argc, char** argv) {
-  std::string kind = "nova";
+  std::string kind = "nova", figure = "plain";
   int side = 1024, block = 32, image = 1024, count = 24, threads = 8;
   uint32_t seed = 1;
   double aim_db = 40;
   CLI::App app("Draws the plans that the score expects to reach a PSNR, and compares them with the truth");
   app.option_defaults()->always_capture_default();
   app.add_option("--volume", kind)->check(CLI::IsMember(dlvr::synthetic_kinds()));
+  app.add_option("--figure", figure)->check(CLI::IsMember(dlvr::kFigures));
   app.add_option("--side", side, "Of the volume")->check(CLI::Range(16, 2048));
   app.add_option("--seed", seed, "Of the volume and the views");
   app.add_option("--block", block)->check(CLI::IsMember({16, 32, 64, 128, 256}));
@@ -91,7 +93,8 @@ int main(int argc, char** argv) {
       "| view            | blocks | expected | drawn | truth | spent | least | work 0 | work 3 | pixels | cold | warm "
       "|\n");
   std::map<std::string, std::vector<dlvr::Verdict>> by_transfer;
-  for (const dlvr::NamedView& view : dlvr::random_views(kind, side, image, seed, count)) {
+  for (dlvr::NamedView& view : dlvr::random_views(kind, side, image, seed, count)) {
+    view.view = dlvr::as_figure(view.view, figure, side);
     by_transfer[view.name.substr(view.name.find(' ') + 1)].push_back(dlvr::judge(volume, view, aim_db));
   }
   for (const auto& [name, verdicts] : by_transfer) dlvr::print_summary(name, verdicts);
