@@ -19,7 +19,7 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Request"}
       responses:
         "200":
-          description: An 8-bit RGB PNG, whose maNF chunk holds a Manifest as zlib-compressed JSON.
+          description: An 8-bit RGB or RGBA PNG, whose maNF chunk holds a Manifest as zlib-compressed JSON.
           content: {image/png: {}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/stream:
@@ -436,6 +436,19 @@ components:
       description: The `id` of the dataset's description. The call fails if another dataset has taken its name.
       schema: {type: string}
   requestBodies:
+    Corners:
+      type: object
+      required: [min, max]
+      properties: {min: {$ref: "#/components/schemas/Triple"}, max: {$ref: "#/components/schemas/Triple"}}
+    Surface:
+      type: [number, object]
+      required: [value]
+      additionalProperties: false
+      properties:
+        value: {type: number}
+        colour: {$ref: "#/components/schemas/Triple"}
+        opacity: {type: number, exclusiveMinimum: 0, maximum: 1, default: 1}
+        fill: {enum: [none, above, below], default: none}
     Request:
       required: true
       content: {application/json: {schema: {$ref: "#/components/schemas/Request"}, example: {dataset: nova}}}
@@ -474,10 +487,47 @@ components:
         height: {type: integer, minimum: 1, maximum: 4096}
         camera: {oneOf: [{$ref: "#/components/schemas/Orbit"}, {$ref: "#/components/schemas/Camera"}]}
         transfer: {oneOf: [{$ref: "#/components/schemas/Style"}, {$ref: "#/components/schemas/Points"}]}
-        clip:
+        clip: {$ref: "#/components/schemas/Corners"}
+        cut:
+          oneOf:
+            - const: octant
+            - type: object
+              additionalProperties: false
+              properties:
+                octant: {oneOf: [{const: true}, {$ref: "#/components/schemas/Triple"}], description: "Signs, or true to face the camera."}
+                centre: {$ref: "#/components/schemas/Triple"}
+                box: {$ref: "#/components/schemas/Corners"}
+                planes:
+                  type: array
+                  maxItems: 16
+                  items:
+                    type: object
+                    required: [point, normal]
+                    properties: {point: {$ref: "#/components/schemas/Triple"}, normal: {$ref: "#/components/schemas/Triple"}}
+        surfaces:
+          oneOf:
+            - $ref: "#/components/schemas/Surface"
+            - {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Surface"}}
+        lighting:
           type: object
-          required: [min, max]
-          properties: {min: {$ref: "#/components/schemas/Triple"}, max: {$ref: "#/components/schemas/Triple"}}
+          additionalProperties: false
+          properties:
+            direction: {$ref: "#/components/schemas/Triple"}
+            ambient: {type: number, minimum: 0, maximum: 1, default: 0.3}
+            diffuse: {type: number, minimum: 0, maximum: 1, default: 0.7}
+            specular: {type: number, minimum: 0, maximum: 1, default: 0.2}
+        colour_by:
+          type: [string, object]
+          required: [dataset]
+          additionalProperties: false
+          properties:
+            dataset: {type: string}
+            colormap: {type: string}
+            scale: {$ref: "#/components/schemas/Scale"}
+            range: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
+            linear_width: {type: number}
+            points: {type: array, maxItems: 1024, items: {type: array, items: {type: number}, minItems: 4, maxItems: 4}}
+        transparent: {type: boolean, default: false}
         background: {$ref: "#/components/schemas/Triple"}
         full_detail: {type: boolean, default: false, description: Aim at level 0. It implies every_ray.}
         every_ray: {type: boolean, default: false, description: The final frame has a ray for each pixel.}

@@ -1,6 +1,7 @@
 // Holds the score's predictions of effort and error against the ray caster.
 #include <gtest/gtest.h>
 
+#include "../figures.h"
 #include "image/score/fewer_rays.h"
 #include "plans.h"
 #include "tools/source/synthetic.h"
@@ -108,6 +109,24 @@ TEST(Score, EffortFollowsDoublePrecision) {
       const double effort = summed_effort(predicted, level) / measure_effort(volume, view, predicted, level);
       EXPECT_GT(effort, 1 / 1.5) << name << ", level " << int{level};
       EXPECT_LT(effort, 2) << name << ", level " << int{level};
+    }
+  }
+}
+
+TEST(Score, EffortFollowsCutsAndSurfaces) {
+  const LoadedVolume volume(Nova({256, 256, 256}), 32, 2);
+  const Ranker ranker(volume.geometry, volume.summaries);
+  for (const auto& [name, plain] : make_views("nova", 256, 256)) {
+    if (!name.ends_with("layers")) continue;
+    for (const std::string& figure : kFigures) {
+      const View view = as_figure(plain, figure, 256);
+      const Ranking predicted = ranker.rank(view);
+      for (const Level level : {0, 3}) {
+        const double effort =
+            (summed_effort(predicted, level) + 1) / (measure_effort(volume, view, predicted, level) + 1);
+        EXPECT_GT(effort, 1 / 2.0) << name << ", " << figure << ", level " << int{level};
+        EXPECT_LT(effort, 2.5) << name << ", " << figure << ", level " << int{level};
+      }
     }
   }
 }

@@ -29,7 +29,7 @@ constexpr double effort_per_spread_sample(double pitch) { return std::clamp((pit
 constexpr double kEffortPerExactCrossing = 80, kEffortPerExactStep = 14, kEffortPerExactMean = 55;
 
 // What a ray costs besides in a scene that a cut touches, and a step with an opacity where a second field colours it.
-constexpr double kEffortPerCutRay = 16, kEffortPerColouredStep = 2;
+constexpr double kEffortPerCutRay = 20, kEffortPerColouredStep = 3;
 
 // For surfaces: aiming a ray at a scene, starting it in a box, passing a cell, and finding and lighting a hit. Its
 // steps cost kEffortPerExactStep.

@@ -2,6 +2,8 @@ dlvr_folder(render USES volume rounding LINKS hwy::hwy TEST_USES verify source t
 # The kernel keeps whole packets in fixed arrays, which rules out the targets whose vectors have no fixed size.
 target_compile_definitions(dlvr_render PUBLIC
   "HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SVE|HWY_SVE2|HWY_SVE_256|HWY_SVE2_128|HWY_RVV)")
+# Its loops over the axes must be unrolled, or their vectors go through memory.
+set_source_files_properties(surface_marcher.cpp PROPERTIES COMPILE_OPTIONS -O3)
 # With every check, the kernel's many variants take over six minutes to compile. Reads and writes are still checked.
 if(CMAKE_CXX_FLAGS MATCHES "address,undefined")
   set_source_files_properties(march.cpp PROPERTIES COMPILE_OPTIONS

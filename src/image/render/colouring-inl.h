@@ -72,6 +72,22 @@ inline std::array<Floats, 3> colours_at(const Colouring& colouring, Floats place
   return colours;
 }
 
+// Sets the last of each packet's means. A step that is `within` a piece may run past its ends, as far as it covers.
+template <int kPackets, class StepOf>
+inline void find_opacities(std::span<const OpticsPart> parts, bool within, StepOf step_of, Means (&means)[kPackets]) {
+  if (const auto* piece = std::get_if<OpticsPiece>(&parts[0].shape); piece && within) {
+    return follow_course(*piece, [&](auto course) {
+      for (int n = 0; n < kPackets; ++n) {
+        const Step step = step_of(n);
+        means[n].fill(
+            opacity_over(course, *piece, stretch_of(course, *piece, step.front, step.back - step.front)).plain);
+      }
+    });
+  }
+  add_part<true>(parts[0], step_of, means);
+  for (const OpticsPart& part : parts.subspan(1)) add_part<false>(part, step_of, means);
+}
+
 // As blend_steps. `crossings` start at the route's first beam.
 template <int kPackets>
 DLVR_PASS int blend_coloured_steps(const BoxToDraw& box, const Index3& axes, const Crossing* crossings,
@@ -99,8 +115,7 @@ DLVR_PASS int blend_coloured_steps(const BoxToDraw& box, const Index3& axes, con
     const auto parts = box.optics->parts.subspan(reach.first_part(), reach.end_part() - reach.first_part());
     const auto step_of = [&](int packet) { return run.step(tinted.steps[n], packet); };
     Means means[kPackets];
-    add_part<true>(parts[0], step_of, means);
-    for (const OpticsPart& part : parts.subspan(1)) add_part<false>(part, step_of, means);
+    find_opacities(parts, reach.within(), step_of, means);
     for (int packet = 0; packet < kPackets; ++packet) {
       const Mask wanted = is_tinted(means[packet][3]);
       if (hn::AllFalse(kFloats, wanted)) continue;

@@ -26,6 +26,14 @@ double in_voxels(const Geometry& geometry, const Vec3& point, int axis) {
   return std::abs(voxels - face) <= std::min(rounding, kFurthestSnap) ? face : voxels;
 }
 
+// An octant mostly just borders on scenes.
+bool cuts_into(const Cut& cut, const Geometry& geometry, const IndexBox& blocks) {
+  if (cut.empty()) return false;
+  const Box bounds = geometry.bounds_of(blocks);
+  const Vec3 hair = 2e-10 * (bounds.max - bounds.min);
+  return cut.touches({bounds.min + hair, bounds.max - hair});
+}
+
 }  // namespace
 
 // The positions p with dot(normal, p) + offset >= 0.
@@ -62,7 +70,7 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
       centre_row((view.rays().height - 1) / 2.0),
       row_pitch(2 * axes.half_height / view.rays().height / (orthographic ? step_length : 1)),
       column_pitch(row_pitch * view.ray_aspect()),
-      cutter(cutter_for(view.cut, geometry, blocks)),
+      cutter(cuts_into(view.cut, geometry, blocks) ? cutter_for(view.cut, geometry, blocks) : std::nullopt),
       corner_(blocks.low),
       width_(view.rays().width),
       height_(view.rays().height) {
@@ -215,8 +223,9 @@ double Stage::widest_pitch_in(const Box& box) const {
 // A ray that the vector kernel takes to lie in a face must lie in it here too, or no block would own it.
 StageRay Stage::ray_through(int column, int row) const {
   const Vec3 aside = column_pitch * (column - centre_column) * axes.right + row_pitch * (centre_row - row) * axes.up;
-  const Vec3 direction = orthographic ? axes.forward : unit(axes.forward + aside);
+  const Vec3 direction = orthographic ? axes.forward : 1 / std::sqrt(1 + dot(aside, aside)) * (axes.forward + aside);
   StageRay ray{};
+#pragma GCC unroll 3
   for (int axis = 0; axis < 3; ++axis) {
     const double scale = voxels_per_step[axis];
     ray.direction[axis] = std::abs(direction[axis]) < kFlat ? 0 : direction[axis] * scale;

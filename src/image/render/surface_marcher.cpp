@@ -57,7 +57,7 @@ class SurfaceMarcher::Tracer {
   // A cropped brick can lie beside the clip box.
   bool is_empty() const { return std::ranges::min(sampler_.bounds().max - sampler_.bounds().min) <= 0; }
 
-  void trace(const CutRay& ray, RayLight& light) const {
+  [[gnu::flatten]] void trace(const CutRay& ray, RayLight& light) const {
     const RaySpan inside = ray.span_in(sampler_.bounds());
     if (inside.empty()) return;
     for (const RaySpan& kept : ray.spans) {
@@ -113,7 +113,7 @@ class SurfaceMarcher::Tracer {
 
   // Takes the steps of `span` that meet `part`, but for those before `reached`.
   void walk(const CutRay& ray, const RaySpan& span, const RaySpan& part, Sample& reached, RayLight& light) const {
-    const double step = sampler_.step();
+    const double step = sampler_.step(), per_step = 1 / step;
     const auto sample_at = [&](double time) -> Sample {
       const bool is_end = time == span.from || time == span.to;
       ++work_.exact_steps;
@@ -121,7 +121,9 @@ class SurfaceMarcher::Tracer {
       return {time, sampler_.value_at(is_end ? sampler_.onto_faces(ray.at(time)) : ray.at(time)),
               reached.next_cut > time ? reached.next_cut : sampler_.next_cut(ray, time, span.to)};
     };
-    const auto whole_time = [&](double time) { return static_cast<double>(static_cast<int64_t>(time / step)) * step; };
+    const auto whole_time = [&](double time) {
+      return static_cast<double>(static_cast<int64_t>(time * per_step)) * step;
+    };
     if (const double first = std::max(whole_time(part.from), span.from); first > reached.time)
       reached = sample_at(first);
     for (int count = 1; reached.time < part.to && light.transmittance > kLeastTransmittance; ++count) {

@@ -131,8 +131,8 @@ inline double error_from_nearest_side(const Reference& reference, const std::vec
 }
 
 inline double worst_error(const VoxelSource& volume, const View& view, const std::vector<Level>& levels,
-                          const std::vector<Light>& picture) {
-  const Reference reference(volume, view);
+                          const std::vector<Light>& picture, const VoxelSource* colours = nullptr) {
+  const Reference reference(volume, view, colours);
   double worst = 0;
   for (int n = 0; n < std::ssize(picture); ++n) {
     const auto [x, y] = place_of_ray(n, view);

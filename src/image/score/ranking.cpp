@@ -130,6 +130,18 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
   return block;
 }
 
+// A holder cuts every ray of a scene that the cut touches.
+void add_effort_of_cut(const Geometry& geometry, const Cut& cut, const Listed& listed, const SceneLayout& layout,
+                       RankedBlock& block) {
+  float coarser = 1;
+  for (Level level = kCoarsest; level >= 0; --level) {
+    const bool is_cut =
+        cut.touches(geometry.bounds_of(geometry.cell_around(listed.at, scene_edge(geometry.block, level))));
+    const float rays = is_cut ? listed.footprint.rays * layout.aims_per_block[level] : 0;
+    coarser = block.effort[level] = bounded(block.effort[level] + float{kEffortPerCutRay} * rays, coarser);
+  }
+}
+
 // A stable radix sort, which takes a sixth of the time that spreadsort does here.
 Ranking sorted_by_score(const Ranking& blocks) {
   constexpr int kDigitBits = 11, kDigits = 1 << kDigitBits;
@@ -223,6 +235,7 @@ Ranking Ranker::rank(const View& view) const {
         view.surfaces ? Float4{}
                       : exact.of(block.at, state_->summaries[block.id], looks->shown[block.look].sensitivity);
     blocks.push_back(assess(block, setting, *looks, survey, layout, exact_share));
+    if (!view.cut.empty()) add_effort_of_cut(geometry, view.cut, block, layout, blocks.back());
     blocks.back().is_on_edge = is_on_edge(block.at, projection.blocks());
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }

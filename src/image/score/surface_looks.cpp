@@ -10,10 +10,13 @@ constexpr float kStraddledVoxelsPerHit = 2 * 1.5f * kVoxelsPerCell;
 constexpr float kLeastStraddling = 0.003f;
 
 // A sheet hides more than the same area in scattered flakes, and a solid hides all.
-constexpr float kDepthPerHit = 2, kDepthOfSolid = 8;
+constexpr float kDepthPerHit = 5, kDepthOfSolid = 8;
+
+// Hits come in pairs, and the more there are, the more share a ray.
+constexpr float kCoverPerHit = 0.75f;
 
 // A surface that coarsening moves by this many voxels has turned so far that its shading has half the greatest error.
-constexpr float kTellingShift = 0.5f, kGreatestError = 0.06f, kLeastShift = 0.02f;
+constexpr float kTellingShift = 2, kGreatestError = 8, kLeastShift = 0.02f;
 
 // Of the colours on a face, at levels 1 and 2.
 constexpr std::array kErrorOfFace{1e-4f, 5e-4f};
@@ -31,7 +34,7 @@ std::pair<Cloud, Look> look_of_surfaces(const Summary& summary, const Surfaces& 
     if (surface.fill != Solid::none) {
       const float below = std::min(split.share_below, 1.0f), filled = surface.fill == Solid::below ? below : 1 - below;
       cloud.depth += opacity == 1 ? kDepthOfSolid * filled : 0;
-      cloud.covered += filled;
+      cloud.covered += filled * filled;
       for (int n = 0; n < 2; ++n) look.errors.light[n] += kErrorOfFace[n] * filled * opacity * opacity;
     }
     if (surface.value <= summary.min || surface.value > summary.max) continue;
@@ -41,7 +44,7 @@ std::pair<Cloud, Look> look_of_surfaces(const Summary& summary, const Surfaces& 
     for (Level level = 0; level < kLevels; ++level)
       look.fullness.of_cells[level] = std::min(look.fullness.of_cells[level] + straddling[level], 1.0f);
     cloud.depth += kDepthPerHit * hits * opacity;
-    cloud.covered += hits;
+    cloud.covered += kCoverPerHit * hits / (1 + hits);
     const int edge = std::clamp<int>(std::lround(band_position(summary, surface.value)), 1, kBands - 1);
     for (int n = 0; n < 2; ++n) {
       // A probe's length inside the surface changes by the sum of the shifts at its hits.

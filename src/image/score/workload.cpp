@@ -45,17 +45,19 @@ Float4 slopes_per_cell(const Summary& summary, const BandOptics& optics) {
   return finest + kWayToCoarsest * (coarsest - finest);
 }
 
-// Rays stop at an opaque surface, which this leaves out.
 std::array<float, kLevels> effort_of_surfaces(const Footprint& footprint, const Fullness& fullness,
                                               const SceneLayout& layout) {
   constexpr Float4 kCellsPerStep{0.375f, 0.6f, 0.75f, 0.75f};
+  // Rays that have met an opaque surface skip the rest of their scene. That is more at coarse levels. Fitted.
+  constexpr Float4 kShareNotSkipped{0.78f, 0.62f, 0.55f, 0.5f};
   const Float4 steps = footprint.path * layout.steps_per_edge;
   const Float4 of_rays =
       float{kEffortPerSurfaceRay} * layout.aims_per_block + float{kEffortPerSurfaceCrossing} * layout.starts_per_block;
   const Float4 of_steps = float{kEffortPerSurfaceCell} * kCellsPerStep +
                           float{kEffortPerExactStep} * std::bit_cast<Float4>(fullness.of_cells);
   const float of_hits = float{kEffortPerSurfaceHit} * footprint.path * fullness.hits;
-  return std::bit_cast<std::array<float, kLevels>>(footprint.rays * of_rays + steps * of_steps + of_hits);
+  return std::bit_cast<std::array<float, kLevels>>(kShareNotSkipped *
+                                                   (footprint.rays * of_rays + steps * of_steps + of_hits));
 }
 
 }  // namespace
