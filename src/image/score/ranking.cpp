@@ -132,12 +132,13 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
 
 // A holder cuts every ray of a scene that the cut touches.
 void add_effort_of_cut(const Geometry& geometry, const Cut& cut, const Listed& listed, const SceneLayout& layout,
-                       RankedBlock& block) {
+                       float blocks_deep, RankedBlock& block) {
+  const float outline = listed.footprint.rays > 0 ? listed.footprint.rays : listed.footprint.rect.area();
   float coarser = 1;
   for (Level level = kCoarsest; level >= 0; --level) {
     const bool is_cut =
         cut.touches(geometry.bounds_of(geometry.cell_around(listed.at, scene_edge(geometry.block, level))));
-    const float rays = is_cut ? listed.footprint.rays * layout.aims_per_block[level] : 0;
+    const float rays = is_cut ? outline * std::max<float>(layout.aims_per_block[level], 1 / blocks_deep) : 0;
     coarser = block.effort[level] = bounded(block.effort[level] + float{kEffortPerCutRay} * rays, coarser);
   }
 }
@@ -226,6 +227,7 @@ Ranking Ranker::rank(const View& view) const {
   layout.has_surfaces = view.surfaces.has_value();
   layout.effort_of_colour = view.colour_by ? kEffortPerColouredStep : 0;
   const ExactShares exact(geometry, view, looks->sensitivities);
+  const float blocks_deep = std::cbrt(static_cast<float>(listed.size()));
   Ranking blocks;
   blocks.reserve(listed.size());
   Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
@@ -235,7 +237,7 @@ Ranking Ranker::rank(const View& view) const {
         view.surfaces ? Float4{}
                       : exact.of(block.at, state_->summaries[block.id], looks->shown[block.look].sensitivity);
     blocks.push_back(assess(block, setting, *looks, survey, layout, exact_share));
-    if (!view.cut.empty()) add_effort_of_cut(geometry, view.cut, block, layout, blocks.back());
+    if (!view.cut.empty()) add_effort_of_cut(geometry, view.cut, block, layout, blocks_deep, blocks.back());
     blocks.back().is_on_edge = is_on_edge(block.at, projection.blocks());
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }
