@@ -123,7 +123,7 @@ def test_they_equal_the_reference_with_fewer_rays(start_cluster):
     with dlvr.Client.local(cluster.dir) as client:
         for figure in FIGURES.values():
             view = {"width": 301, "height": 203, "limit_ms": 20_000, **figure}
-            large, small = client.render("nova", **view), client.render("nova", **view, allow_smaller=True)
+            large, small = (next(client.progressive("nova", **view, allow_smaller=may)) for may in (False, True))
             assert large.rays != large.size and small.has_smaller_png and not large.missing_blocks
             assert violations(cluster, large.png) == violations(cluster, small.png) == []
             assert small.image.shape == large.image.shape

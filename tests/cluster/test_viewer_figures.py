@@ -33,7 +33,10 @@ def after_setting(page: Browser, control: str, value: object) -> Json:
 
 def test_a_solid_with_an_octant_cut_away_is_saved_transparent_and_linked(page: Browser) -> None:
     assert after_setting(page, "surfaces", "above")["surfaces"][0]["fill"] == "above"
-    assert [surface["value"] for surface in after_setting(page, "surface-values", "0.02, 1e1")["surfaces"]] == [0.02, 10]
+    assert [surface["value"] for surface in after_setting(page, "surface-values", "0.02, 1e1")["surfaces"]] == [
+        0.02,
+        10,
+    ]
     assert after_setting(page, "cut", "octant")["cut"] == {"octant": [1, -1, 1], "centre": [32, 32, 32]}
     page["transparent"].click()
     asked = after_setting(page, "cut-place", 0.25)
