@@ -24,7 +24,7 @@ Cutting in vectors would mend that, at the price of a second copy of the logic.
 ## Surfaces
 
 - **Smooth normals were thought to need a border of two voxels**, and so a new upload margin. Differences over half a voxel either way need just the one that bricks have, and are continuous.
-  A shock that is one voxel thick still shows faint terraces.
+  A shock that is one voxel thick still shows terraces.
 - **Hits are found by the volume's own steps**, not as roots of each cell's cubic. Roots would miss no sliver, but integer data touches a surface's value over whole faces of cells,
   where rounding would decide. Halving the step also keeps a normal's voxels within the two that a tile's range covers.
 - **Faces were first lit as surfaces are.** One of an octant's three was then near black, and could not be read against the colour bar.

@@ -66,3 +66,13 @@ def test_another_field_keeps_the_cut_but_not_the_surfaces(page: Browser) -> None
     page.set("surface-values", "the shock")
     wait_for(lambda: "surfaces need numbers" in page["problem-text"].text, "the complaint")
     assert float(page["surface-values"].get_attribute("value")) == surfaces[0]["value"]
+
+
+def test_a_second_field_gets_the_colours_and_the_colour_bar(page: Browser) -> None:
+    plain = page.pixels
+    assert after_setting(page, "colour-by", "jet")["colour_by"]["dataset"] == "jet"
+    assert after_setting(page, "colour-map", "plasma")["colour_by"]["colormap"] == "plasma"
+    assert page.pixels != plain
+    wait_for(lambda: page["colour-bar-title"].text == "speed", "its colour bar")
+    assert "colour_by" not in after_setting(page, "colour-by", "")
+    wait_for(lambda: page["colour-bar-title"].text == "density", "the first field's colour bar")
