@@ -288,7 +288,7 @@ def test_the_example_notebook_runs(cluster: Cluster, tmp_path: Path) -> None:
     mass = dlvr.Client.local(cluster.dir).statistics("blast-density", timestep=4).integral
     assert np.load(tmp_path / "column_g_per_cm2.npy").mean() * 4800**2 == pytest.approx(1e5 * mass, rel=0.01)
     (cutaway,) = dlvr.load_manifests(tmp_path / "cutaway.png")
-    assert cutaway["request"].keys() >= {"surfaces", "cut"} and set(cutaway["blocks"]["level"]) == {0}
+    assert cutaway["request"].keys() >= {"surfaces", "cut", "colour_by"} and set(cutaway["blocks"]["level"]) == {0}
     picture, plane = dlvr.load_manifests(tmp_path / "figure.pdf")
     assert (set(picture["blocks"]["level"]), plane["slice"]["name"]) == ({0}, "blast-temperature")
 
