@@ -58,3 +58,8 @@ The tests' own seed passed, and 8 of 14,400 random frames of other seeds did not
 
 Dividing by alpha magnifies errors in faint pixels, so no margin can hold for straight colours. The frame over black and its alpha are each rounded first, and then divided.
 Multiplying again then gives back that frame exactly. A test found that Catmull-Rom can overshoot to more light than alpha, so the definition limits it.
+
+## Plain frames
+
+The 64 cases of `kernel_bench --side 256 --image 512 --runs 4`, summed, took 969, 929, 957, 934 and 995 ms before, and in turn with those 956, 954, 939, 959 and 1,143 ms after.
+With `--runs 2` the medians were 1,023 and 1,031, and each side had one run near 1,300.
