@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import shutil
 import signal
@@ -16,7 +17,7 @@ from test_forgetful_catalog import only_these_run, put_images_back, take_images
 from test_hung_disk import restart_with_a_disk_that_can_hang
 from test_recovery import await_recovery
 from test_unheard_holders import NO_REPAIR
-from uploads import Noise, block_bytes_on, copies_on, is_saved
+from uploads import Noise, block_bytes_on, copies_on, in_parallel, is_saved
 
 
 def start_with_a_stalled_helper(members: list[Node], folder: Path) -> None:
@@ -48,11 +49,11 @@ def assert_comes_back(cluster: Cluster, saved: Noise, other: Noise) -> None:
     saved.assert_reads_back()
 
 
-@pytest.mark.parametrize("laggards", [0, 2])
+@pytest.mark.parametrize(("laggards", "outvoted"), [(0, 0), (2, 0), (2, 1)])
 def test_a_gateway_acts_on_no_catalog_that_has_yet_to_be_marked(
-    start_cluster: StartCluster, tmp_path: Path, laggards: int
+    start_cluster: StartCluster, tmp_path: Path, laggards: int, outvoted: int
 ) -> None:
-    """Laggards are members that miss the block, and never restart."""
+    """Laggards are members that miss the block, and never restart. The outvoted one has it, and misses the election."""
     cluster = start_cluster(*NO_REPAIR)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     known = Noise(cluster, side=1, name="known")
@@ -61,11 +62,15 @@ def test_a_gateway_acts_on_no_catalog_that_has_yet_to_be_marked(
     for member in old if paused else []:  # So that no message will wait in the laggards' sockets.
         member.restart()
     wait_for(lambda: is_saved(known.put(0)), "the catalog")
+    late, old = old[:outvoted], old[outvoted:]
     for member in old:
         member.snapshot()
     only_these_run(cluster, cluster.holders[:3])
     wait_for(lambda: is_saved(saved.put(0)), "the upload")
+    for member in late:  # It answers reads for as long as its log is the longer one.
+        in_parallel(lambda n, member=member: etcdctl(member, "put", "x", str(n)), range(60))
     gateway.wipe()
+    pause_together(late)
     put_back(old)
     only_these_run(cluster, cluster.holders[3:])
     start_with_a_stalled_helper(old, tmp_path)
@@ -73,6 +78,8 @@ def test_a_gateway_acts_on_no_catalog_that_has_yet_to_be_marked(
         member.resume()
     member = wait_for(lambda: next((one for one in old if etcdctl(one, "get", "x").returncode == 0), None), "a quorum")
     assert len(records(member, HOMES)) == 1 and not records(member, RECOVERING)
+    for one in late:
+        one.resume()
 
     logged = gateway.log.stat().st_size
     gateway.restart()
@@ -83,6 +90,8 @@ def test_a_gateway_acts_on_no_catalog_that_has_yet_to_be_marked(
 
     wait_for(serves_or_has_given_up, "the gateway")
     assert not is_saved(other.put(0))
+    with contextlib.suppress(OSError):
+        assert saved.get(0).status != 404
     assert len(records(member, HOMES)) == 1
 
     resume_helpers(old)

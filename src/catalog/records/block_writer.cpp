@@ -97,7 +97,7 @@ Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey time
     wanted.push_back({keys::of(keys::kReplicas, keys::Page{timestep, number})});
     if (saves(items)) wanted.push_back({keys::of(keys::kSummaries, keys::Page{timestep, number})});
   }
-  const Snapshot snapshot = co_await catalog_.etcd().read_vouched(wanted);
+  const Snapshot snapshot = co_await catalog_.etcd().read(wanted);
   std::map<std::string, KeyValue> found;
   for (size_t i = 0; i < wanted.size(); ++i) found[wanted[i].key] = only(snapshot.ranges.at(i));
   if (!dataset.is_continued_by(found[dataset_key])) throw no_such_dataset(dataset.description.name);

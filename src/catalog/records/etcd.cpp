@@ -206,21 +206,6 @@ Async<Snapshot> Etcd::read(std::vector<KeyRange> ranges) {
   }
 }
 
-Async<Snapshot> Etcd::read_vouched(std::vector<KeyRange> ranges) {
-  const std::vector<KeyRange> beacon = {{keys::kBeacon}};
-  while (true) {
-    const int64_t vouched = vouched_term_;
-    Snapshot snapshot = co_await read(ranges);
-    if (snapshot.term == vouched) co_return snapshot;
-    const size_t voters = co_await call("/v3/cluster/member/list", "{}", etcd_json::voters_answer);
-    for (std::set<size_t> heard; heard.size() <= std::min(voters, members_.size()) / 2;) {
-      const Opinion opinion = co_await ask_opinion(etcd_json::read_request(beacon), heard);
-      heard.insert(opinion.member);
-    }
-    vouched_term_ = snapshot.term;
-  }
-}
-
 Async<Revision> Etcd::beacon_revision() {
   const std::vector<KeyRange> beacon = {{keys::kBeacon}};
   const Opinion opinion = co_await read_from_one(beacon);
@@ -283,13 +268,15 @@ Async<bool> Etcd::is_seconded(std::vector<KeyRange> ranges, const Opinion& first
 // So the log is asked whenever there has been time for an election, or an answer is older than an earlier one.
 Async<Etcd::Opinion> Etcd::read_from_one(std::vector<KeyRange> ranges) {
   const std::set<size_t> nobody;
+  if (Clock::now() >= read_at_ + kCallTimeout) vouched_term_ = 0;  // Old images may have reached the same term again.
   for (bool doubtful = Clock::now() >= read_at_ + kShortestElection;; doubtful = true) {
     if (doubtful) co_await ask_the_log();
     const Time began = Clock::now();
     const Revision known = newest_;
+    const int64_t vouched = vouched_term_;
     Opinion opinion = co_await ask_opinion(etcd_json::read_request(ranges), nobody);
     note(opinion.snapshot.cluster, opinion.snapshot.revision);
-    if (opinion.snapshot.revision < known) continue;
+    if (opinion.snapshot.revision < known || opinion.snapshot.term > vouched) continue;
     read_at_ = std::max(read_at_, began);
     co_return opinion;
   }
@@ -303,13 +290,26 @@ Async<> Etcd::ask_the_log() {
     const Opinion opinion = co_await ask_opinion(etcd_json::logged_read_request(), asked);
     if (opinion.snapshot.revision >= known) {
       for (const Opinion& other : behind) report_damaged(other);
-      co_return note(opinion.snapshot.cluster, opinion.snapshot.revision);
+      note(opinion.snapshot.cluster, opinion.snapshot.revision);
+      if (opinion.snapshot.term > vouched_term_) co_await hear_majority(opinion);
+      co_return;
     }
     asked.insert(opinion.member);
     behind.push_back(opinion);
   }
   restored_ = true;
   throw restored();
+}
+
+// Members that have run all along answer before a cold start has been marked, but they are no majority: see
+// member/cold_start.h. A member whose writes were outvoted still answers reads, so each is asked through the log.
+Async<> Etcd::hear_majority(const Opinion& first) {
+  const size_t voters = co_await call("/v3/cluster/member/list", "{}", etcd_json::voters_answer);
+  for (std::set<size_t> heard = {first.member}; heard.size() <= std::min(voters, members_.size()) / 2;) {
+    const Opinion opinion = co_await ask_opinion(etcd_json::logged_read_request(), heard);
+    heard.insert(opinion.member);
+  }
+  vouched_term_ = std::max(vouched_term_, first.snapshot.term);
 }
 
 void Etcd::note(ClusterId cluster, Revision revision) {

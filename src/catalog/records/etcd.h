@@ -29,14 +29,11 @@ class Etcd {
 
   asio::thread_pool& workers() const { return workers_; }
 
-  // Sees every write that had been acknowledged when it began. Two members agree on the answer.
+  // Sees every write that had been acknowledged when it began, and the mark of any cold start. Two members agree on
+  // the answer.
   Async<Snapshot> read(std::vector<KeyRange> ranges);
   // The revision of keys::kBeacon, likewise, but from one member. 0 if there is none.
   Async<Revision> beacon_revision();
-
-  // The same as read(), but most members have been heard since the last election. So it shows the mark of a cold start,
-  // even if it comes from members that have run all along: see member/cold_start.h.
-  Async<Snapshot> read_vouched(std::vector<KeyRange> ranges);
 
   // Reads from this member, and has others check its answer. Gives the records with their checksums.
   Async<std::vector<KeyValue>> check_member(std::string address, KeyRange range);
@@ -93,6 +90,7 @@ class Etcd {
   Async<Opinion> read_from_one(std::vector<KeyRange> ranges);
   Async<bool> is_seconded(std::vector<KeyRange> ranges, const Opinion& first);
   Async<> ask_the_log();
+  Async<> hear_majority(const Opinion& first);
   void ask_last(size_t member);
   void report_damaged(const Opinion& opinion);
   size_t index_of(const std::string& address) const;
