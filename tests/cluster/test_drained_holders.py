@@ -32,6 +32,25 @@ def test_a_recovery_records_the_heirs_and_not_the_drained_holders(start_cluster:
     noise.wait_until_whole()
 
 
+def test_a_recovery_records_no_holder_whose_whole_drain_it_has_missed(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*SMALL_CUBES, holders=3)
+    leaver, slow, _ = cluster.holders
+    cluster.back_up(cluster.dir / "old.db")
+    noise = Noise(cluster, side=6).put_all()
+    cluster.up("--holders", 4)
+    cluster.fault("slow", slow, 1000)
+    cluster.gateways[0].kill()
+    cluster.restore(cluster.dir / "old.db")
+    for node in cluster.catalog + cluster.gateways:
+        node.restart()
+    wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").status == 200, "the recovery to begin reading")
+    cluster.run("drain", leaver.id)
+    cluster.fault("slow", slow, 1)
+    recorded = wait_for(lambda: (status := status_of(cluster))["blocks"] and status, "the blocks", pause_s=0.005)
+    assert [holder["copies"] for holder in recorded["holders"] if holder["name"] == leaver.id] == [0]
+    noise.wait_until_whole()
+
+
 def test_heirs_keep_their_copies_while_a_restored_catalog_names_the_drained_holders(
     start_cluster: StartCluster,
 ) -> None:

@@ -34,12 +34,24 @@ FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> co
   return found;
 }
 
-Replicas replicas_among(std::span<const Candidate> holders) {
+void add_heirs(std::vector<FoundBlock>& blocks, std::span<const FoundCopy> copies,
+               std::span<const HomeStanding> standings) {
+  for (const FoundCopy& copy : copies) {
+    const auto found = std::ranges::lower_bound(blocks, copy.block, {}, &FoundBlock::block);
+    if (found == blocks.end() || found->block != copy.block || found->fingerprint != copy.fingerprint) continue;
+    if (std::ranges::count(found->holders, copy.holder) == 0) found->holders.push_back(copy.holder);
+  }
+  for (FoundBlock& block : blocks) std::erase_if(block.holders, [&](HolderId id) { return standings[id].revoked; });
+  std::erase_if(blocks, [](const FoundBlock& block) { return block.holders.empty(); });
+}
+
+Replicas replicas_among(std::vector<HolderId> holders, std::span<const HomeStanding> standings) {
+  std::ranges::stable_partition(holders, [&](HolderId id) { return !standings[id].draining; });
   Replicas replicas;
   replicas.fill(kNoHolder);
   std::set<int> groups;
-  for (const Candidate& holder : holders) {
-    if (groups.size() < kCopies && groups.insert(holder.group).second) replicas[groups.size() - 1] = holder.id;
+  for (const HolderId id : holders) {
+    if (groups.size() < kCopies && groups.insert(standings[id].group).second) replicas[groups.size() - 1] = id;
   }
   return replicas;
 }

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "catalog/records/block_table.h"
-#include "gateway/placement/placement.h"
 
 namespace dlvr {
 
@@ -21,8 +20,8 @@ struct FoundCopy {
 struct FoundBlock {
   BlockId block = 0;
   Fingerprint fingerprint = 0;
-  std::vector<HolderId> holders;  // Rising.
-  bool has_receipt = false;       // On any of them. It was saved then, however few they are.
+  std::vector<HolderId> holders;
+  bool has_receipt = false;  // On any of them. It was saved then, however few they are.
   bool operator==(const FoundBlock&) const = default;
 };
 
@@ -36,7 +35,18 @@ struct FoundBlocks {
 FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> copies,
                           const std::set<BlockKey>& superseded);
 
-// As many of a block's holders as lie in different groups, the earlier ones first. The other places stay vacant.
-Replicas replicas_among(std::span<const Candidate> holders);
+// What decides whether a holder goes on record. Lists of these are by holder.
+struct HomeStanding {
+  int group = 0;
+  bool draining = false, revoked = false;
+};
+
+// Adds the holders that have come by these very contents. Takes out the revoked ones, and the blocks with no others.
+void add_heirs(std::vector<FoundBlock>& blocks, std::span<const FoundCopy> copies,
+               std::span<const HomeStanding> standings);
+
+// As many of a block's holders as lie in different groups: those that stay first, and then the earlier ones. The other
+// places stay vacant.
+Replicas replicas_among(std::vector<HolderId> holders, std::span<const HomeStanding> standings);
 
 }  // namespace dlvr

@@ -46,11 +46,13 @@ TEST(FoundBlocks, OneReceiptBeatsAnyNumberOfCopiesButNotAnotherReceipt) {
 }
 
 TEST(FoundBlocks, ReplicasAreCopiesThatExistInDifferentGroups) {
-  const std::vector<Candidate> holders = {{0, 0}, {1, 0}, {2, 1}, {4, 2}, {3, 2}, {5, 3}};
-  EXPECT_EQ(replicas_among(holders), (Replicas{0, 2, 4}));
-  EXPECT_EQ(replicas_among(std::span(holders).first(3)), (Replicas{0, 2, kNoHolder}));
-  EXPECT_EQ(replicas_among(std::span(holders).first(2)), (Replicas{0, kNoHolder, kNoHolder}));
-  EXPECT_TRUE(is_saved(replicas_among(std::span(holders).first(1))));
+  std::vector<HomeStanding> standings = {{0}, {0}, {1}, {2}, {2}, {3}};
+  EXPECT_EQ(replicas_among({0, 1, 2, 4, 3, 5}, standings), (Replicas{0, 2, 4}));
+  EXPECT_EQ(replicas_among({0, 1, 2}, standings), (Replicas{0, 2, kNoHolder}));
+  EXPECT_EQ(replicas_among({0, 1}, standings), (Replicas{0, kNoHolder, kNoHolder}));
+  EXPECT_TRUE(is_saved(replicas_among({0}, standings)));
+  standings[0].draining = true;
+  EXPECT_EQ(replicas_among({0, 1}, standings), (Replicas{1, kNoHolder, kNoHolder}));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <cstring>
+#include <ranges>
 
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
@@ -19,7 +20,9 @@ namespace {
 constexpr size_t kTimestepsAtOnce = 4;  // So that no holder idles while the slowest ends a timestep.
 constexpr uint64_t kBytesForEachCall = 64 << 20;
 constexpr size_t kBlocksNamed = 10;
-constexpr int kFencedTries = 10;  // A drain that is stuck raises fences for ever, and must not stop a recovery.
+// A drain that is stuck raises fences for ever, and must not stop a recovery. If it ends just before the write after
+// these, its heirs have the copies, and the audit that follows puts them on record.
+constexpr int kFencedTries = 10;
 
 class TimestepRecovery {
  public:
@@ -34,25 +37,25 @@ class TimestepRecovery {
 
   Async<> run(const Permit& permit, bool is_asked) {
     const std::vector<HolderId>& holders = survey_.datasets.at(key_.dataset).timesteps.at(key_.timestep);
-    const std::function list_one = [&](size_t i) { return list(holders[i]); };
-    co_await for_each_index(holders.size(), holders.size(), list_one);
+    std::vector<FoundCopy> copies = co_await list(holders);
     const BlockTable before = co_await context_.block_table(dataset_, key_.timestep);
-    const auto choose = [&] { return choose_blocks(before, std::move(copies_), survey_.superseded); };
+    const auto choose = [&] { return choose_blocks(before, std::move(copies), survey_.superseded); };
     FoundBlocks found = co_await run_on(context_.workers, choose);
     warn(found.disputed, "were uploaded with different contents, and nothing tells which was saved");
     if (!found.disputed.empty() && !is_asked) survey_.put_off.insert(holders.begin(), holders.end());
-    if (!is_asked && !context_.catalog.directory().is_lost)
-      std::erase_if(found.clear,
-                    [&](const FoundBlock& block) { return !block.has_receipt && has_vacancy(place(block)); });
+    const auto may_be_cut_short = [standings = home_standings()](const FoundBlock& block) {
+      return !block.has_receipt && has_vacancy(replicas_among(block.holders, standings));
+    };
+    if (!is_asked && !context_.catalog.directory().is_lost) std::erase_if(found.clear, may_be_cut_short);
     put_off_unproven(found.clear);
 
     std::vector<Wanted> wanted;
     wanted.reserve(found.clear.size());
     for (const FoundBlock& block : found.clear) wanted.push_back({&block, block.holders});
     while (!wanted.empty()) wanted = co_await summarize_round(std::move(wanted));
-    warn(unreadable_, "could not be read on any holder");
-
-    co_await record(std::move(found.clear), permit);
+    warn(std::vector(unreadable_.begin(), unreadable_.end()), "could not be read on any holder");
+    std::erase_if(found.clear, [&](const FoundBlock& block) { return unreadable_.contains(block.block); });
+    co_await record(std::move(found.clear), holders, permit);
 
     const BlockTable after = co_await context_.block_table(dataset_, key_.timestep);
     if (after.is_complete() || is_deleted()) co_return;
@@ -68,18 +71,15 @@ class TimestepRecovery {
 
   // A drain ends by raising a fence and counting the leaver's copies on record. So a leaver that is recorded under
   // the fence is either counted, or the listings are made again, and then show its heirs.
-  Async<> record(std::vector<FoundBlock> blocks, const Permit& permit) {
-    const auto is_draining = [&](const auto& entry) { return context_.roster.find(entry.first)->draining; };
+  Async<> record(std::vector<FoundBlock> blocks, std::span<const HolderId> holders, const Permit& permit) {
+    const auto is_draining = [&](HolderId id) { return context_.roster.find(id)->draining; };
     for (int tries = 0; !blocks.empty(); ++tries) {
-      uint64_t round = UINT64_MAX;
-      if (tries < kFencedTries && std::ranges::any_of(groups_, is_draining)) {
-        co_await context_.catalog.catch_up();
-        round = context_.catalog.directory().fence.round();
-        co_await add_heirs(blocks);
-      }
-      const auto plan = [&] {
-        std::erase_if(blocks, [&](const FoundBlock& block) { return !summaries_.contains(block.block); });
-        return changes_for(blocks, round);
+      const uint64_t round = tries < kFencedTries ? context_.catalog.directory().fence.round() : UINT64_MAX;
+      std::vector<FoundCopy> copies;
+      if (std::ranges::any_of(holders, is_draining)) copies = co_await list(holders_that_are_up());
+      const auto plan = [&, standings = home_standings()] {
+        add_heirs(blocks, copies, standings);
+        return changes_for(blocks, standings, round);
       };
       std::vector<BlockChange> changes = co_await run_on(context_.workers, plan);
       permit.require();
@@ -87,43 +87,27 @@ class TimestepRecovery {
       const std::vector<ChangeOutcome> outcomes =
           co_await context_.writer.write(dataset_, key_.timestep, std::move(changes));
       report_.blocks += std::ranges::count(outcomes, ChangeOutcome::done);
-      if (round == UINT64_MAX) break;
       std::vector<FoundBlock> fenced;
       for (size_t i = 0; i < outcomes.size(); ++i) {
-        if (outcomes[i] == ChangeOutcome::fenced || outcomes[i] == ChangeOutcome::closed)
-          fenced.push_back(std::move(blocks[i]));
+        if (outcomes[i] == ChangeOutcome::fenced) fenced.push_back(std::move(blocks[i]));
       }
       blocks = std::move(fenced);
     }
   }
 
-  Async<> add_heirs(std::span<FoundBlock> blocks) {
-    std::vector<HolderId> holders;
-    for (const auto& [id, member] : context_.roster.members()) {
-      if (!member.has_failed() && !member.revoked) holders.push_back(id);
-    }
-    copies_.clear();
-    const std::function list_one = [&](size_t i) { return list(holders[i]); };
-    co_await for_each_index(holders.size(), holders.size(), list_one);
-    const auto add = [&] {
-      std::map<BlockId, FoundBlock*> by_id;
-      for (FoundBlock& block : blocks) by_id[block.block] = &block;
-      for (const FoundCopy& copy : copies_) {
-        const auto found = by_id.find(copy.block);
-        if (found == by_id.end() || found->second->fingerprint != copy.fingerprint) continue;
-        if (std::ranges::count(found->second->holders, copy.holder) == 0) found->second->holders.push_back(copy.holder);
-      }
-    };
-    co_await run_on(context_.workers, add);
+  std::vector<HolderId> holders_that_are_up() const {
+    std::vector<HolderId> holders = holders_to_ask(context_.catalog.directory());
+    std::erase_if(holders, [&](HolderId id) { return context_.roster.find(id)->has_failed(); });
+    return holders;
   }
 
-  // A draining holder goes on record only where no other of its group has the block.
-  Replicas place(const FoundBlock& block) const {
-    std::vector<Candidate> holders;
-    holders.reserve(block.holders.size());
-    for (const HolderId holder : block.holders) holders.push_back({holder, groups_.at(holder)});
-    std::ranges::stable_partition(holders, [&](const Candidate& holder) { return !draining_.contains(holder.id); });
-    return replicas_among(holders);
+  std::vector<HomeStanding> home_standings() const {
+    std::vector<HomeStanding> standings;
+    for (const auto& [id, member] : context_.roster.members()) {
+      standings.resize(id + 1);
+      standings[id] = {member.group, member.draining, member.revoked};
+    }
+    return standings;
   }
 
   // Without a receipt it may be what a refused upload has left, while the saved content is on an absent holder.
@@ -151,7 +135,7 @@ class TimestepRecovery {
       if (!directory.find(key_.dataset) || directory.is_lost) return;
       const BlockTable now = context_.catalog.replica().block_table(*dataset_, key_.timestep);
       const auto shows_loss = [&](const FoundBlock& block) {
-        return block.has_receipt && summaries_.contains(block.block) && !is_saved(now.replicas()[block.block]);
+        return block.has_receipt && !is_saved(now.replicas()[block.block]);
       };
       if (context_.catalog.replica().is_loaded(key_) && std::ranges::any_of(blocks, shows_loss)) plan_loss(txn);
     };
@@ -169,20 +153,19 @@ class TimestepRecovery {
                                            blocks.size() > kBlocksNamed ? ", ..." : "", trouble));
   }
 
-  Async<> list(HolderId holder) {
+  Async<std::vector<FoundCopy>> list(std::vector<HolderId> holders) {
+    std::vector<FoundCopy> copies;
     wire::TakeInventory request;
     *request.add_list() = to_wire(key_);
-    groups_[holder] = context_.roster.find(holder)->group;
-    if (context_.roster.find(holder)->draining) draining_.insert(holder);
-    try {
+    const std::function list_one = [&](HolderId holder) -> Async<> {
       const wire::Inventory inventory = co_await context_.roster.take_inventory(holder, request);
       const std::set<BlockKey> receipts = co_await read_receipts(context_.roster, holder, key_);
       for (const BlockKey& key : from_wire(inventory.listed())) {
-        copies_.push_back({key.block, key.fingerprint, holder, receipts.contains(key)});
+        copies.push_back({key.block, key.fingerprint, holder, receipts.contains(key)});
       }
-    } catch (const Fault&) {
-      note_absent(context_, holder, report_);
-    }
+    };
+    co_await ask_each(context_, holders, holders.size(), list_one, report_);
+    co_return copies;
   }
 
   // Asks one more holder of each block, the one that would end soonest. Gives the blocks that are worth another round.
@@ -196,12 +179,13 @@ class TimestepRecovery {
       by_holder[*holder].push_back({key_, block.found->block, block.found->fingerprint});
       block.untried.erase(holder);
     }
-    const std::vector<std::pair<HolderId, std::vector<BlockKey>>> shares(by_holder.begin(), by_holder.end());
-    const std::function ask = [&](size_t i) { return summarize_on(shares[i].first, shares[i].second); };
-    co_await for_each_index(shares.size(), shares.size(), ask);
+    const auto keys = std::views::keys(by_holder);
+    const std::vector holders(keys.begin(), keys.end());
+    const std::function ask = [&](HolderId holder) { return summarize_on(holder, by_holder.at(holder)); };
+    co_await ask_each(context_, holders, holders.size(), ask, report_);
     std::erase_if(wanted, [&](const Wanted& block) {
       if (summaries_.contains(block.found->block)) return true;
-      if (block.untried.empty()) unreadable_.push_back(block.found->block);
+      if (block.untried.empty()) unreadable_.insert(block.found->block);
       return block.untried.empty();
     });
     co_return wanted;
@@ -209,19 +193,15 @@ class TimestepRecovery {
 
   Async<> summarize_on(HolderId holder, std::span<const BlockKey> blocks) {
     const uint64_t bytes = block_bytes(geometry_);
-    try {
-      while (!blocks.empty()) {
-        const size_t count = std::clamp<size_t>(kBytesForEachCall / bytes, 1, blocks.size());
-        wire::SummarizeBlocks request;
-        *request.mutable_geometry() = to_wire(geometry_);
-        for (const BlockKey& key : blocks.first(count)) add_key(*request.mutable_blocks(), key);
-        const auto reply = co_await context_.roster.call<wire::BlockSummaries>(holder, request, Lane::bulk,
-                                                                               transfer_time(count * bytes));
-        keep(reply.message, blocks.first(count));
-        blocks = blocks.subspan(count);
-      }
-    } catch (const Fault&) {
-      note_absent(context_, holder, report_);
+    while (!blocks.empty()) {
+      const size_t count = std::clamp<size_t>(kBytesForEachCall / bytes, 1, blocks.size());
+      wire::SummarizeBlocks request;
+      *request.mutable_geometry() = to_wire(geometry_);
+      for (const BlockKey& key : blocks.first(count)) add_key(*request.mutable_blocks(), key);
+      const auto reply = co_await context_.roster.call<wire::BlockSummaries>(holder, request, Lane::bulk,
+                                                                             transfer_time(count * bytes));
+      keep(reply.message, blocks.first(count));
+      blocks = blocks.subspan(count);
     }
   }
 
@@ -234,11 +214,12 @@ class TimestepRecovery {
     }
   }
 
-  // Only leavers need a fence, since every holder is audited afterwards.
-  std::vector<BlockChange> changes_for(std::span<const FoundBlock> blocks, uint64_t fence_round) const {
+  std::vector<BlockChange> changes_for(std::span<const FoundBlock> blocks, std::span<const HomeStanding> standings,
+                                       uint64_t fence_round) const {
     std::vector<BlockChange> changes;
     for (const FoundBlock& found : blocks) {
-      changes.push_back({found.block, found.fingerprint, place(found), fence_round, summaries_.at(found.block)});
+      changes.push_back({found.block, found.fingerprint, replicas_among(found.holders, standings), fence_round,
+                         summaries_.at(found.block)});
     }
     return changes;
   }
@@ -249,11 +230,8 @@ class TimestepRecovery {
   const TimestepKey key_;
   HolderSurvey& survey_;
   RecoveryReport& report_;
-  std::map<HolderId, int> groups_;  // These two are copies of the roster's, for the workers.
-  std::set<HolderId> draining_;
-  std::vector<FoundCopy> copies_;
   std::map<BlockId, Summary> summaries_;
-  std::vector<BlockId> unreadable_;
+  std::set<BlockId> unreadable_;
 };
 
 }  // namespace

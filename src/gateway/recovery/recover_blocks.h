@@ -12,7 +12,7 @@ namespace dlvr {
 Async<> recover_blocks(Context& context, const Permit& permit, HolderSurvey& survey, bool is_asked,
                        RecoveryReport& report);
 
-// Must follow that, since no fence has guarded those records.
+// Must follow that, since the holders have not confirmed their copies under the fence.
 Async<> ask_for_audits(Catalog& catalog);
 
 }  // namespace dlvr

@@ -42,18 +42,24 @@ std::vector<HolderId> holders_to_ask(const Directory& directory) {
   return holders;
 }
 
-Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report) {
-  const std::vector<HolderId> holders = holders_to_ask(context.catalog.directory());
-  HolderSurvey survey;
+Async<> ask_each(const Context& context, std::span<const HolderId> holders, size_t at_once,
+                 const std::function<Async<>(HolderId)>& ask, RecoveryReport& report) {
   const std::function ask_one = [&](size_t i) -> Async<> {
     try {
-      co_await survey_holder(context.roster, holders[i], survey);
-      ++report.holders;
+      co_await ask(holders[i]);
     } catch (const Fault&) {
       note_absent(context, holders[i], report);
     }
   };
-  co_await for_each_index(holders.size(), kHoldersAtOnce, ask_one);
+  co_await for_each_index(holders.size(), at_once, ask_one);
+}
+
+Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report) {
+  const std::vector<HolderId> holders = holders_to_ask(context.catalog.directory());
+  HolderSurvey survey;
+  const std::function ask = [&](HolderId holder) { return survey_holder(context.roster, holder, survey); };
+  co_await ask_each(context, holders, kHoldersAtOnce, ask, report);
+  report.holders += survey.answered.size();
   co_return survey;
 }
 

@@ -32,8 +32,11 @@ struct HolderSurvey {
 // Those that are not revoked.
 std::vector<HolderId> holders_to_ask(const Directory& directory);
 
+// Names in `report` those for which `ask` throws a Fault.
+Async<> ask_each(const Context& context, std::span<const HolderId> holders, size_t at_once,
+                 const std::function<Async<>(HolderId)>& ask, RecoveryReport& report);
+
 Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey);
-// Asks them all, and names in `report` those that do not answer.
 Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report);
 
 Async<std::set<BlockKey>> read_receipts(Roster& roster, HolderId holder, TimestepKey timestep);
