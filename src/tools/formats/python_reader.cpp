@@ -111,8 +111,8 @@ std::unique_ptr<StoredArray> open_as_described(const Index3& shape, const Json& 
     layout.encoding.fill_values.push_back(std::strtod(fill.get<std::string>().c_str(), nullptr));
   for (int n = 0; n < 3; ++n) layout.shape[2 - n] = shape[axes[n] - 'x'];
   const uint64_t start = raw.at("start"), length = std::filesystem::file_size(path);
-  auto array = open_raw(path, layout, start, length - std::min(length, start + static_cast<uint64_t>(layout.bytes())));
-  array->watch(FileStamp(path));
+  auto array = std::make_unique<StoredArray>(path, layout, start,
+                                             length - std::min(length, start + static_cast<uint64_t>(layout.bytes())));
   array->take_axes_as(axes);
   for (const char axis : raw.at("flipped").get<std::string>()) array->flip(axis - 'x');
   return array;

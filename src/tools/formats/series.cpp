@@ -105,7 +105,8 @@ Series open_series(const std::vector<std::filesystem::path>& paths, const ReadOp
   if (std::ranges::count_if(paths, [&](const auto& path) { return needs_python(path, options); }) > 0) {
     return open_series_in_python(paths, options, stated);
   }
-  const std::vector<FileStamp> stamps(paths.begin(), paths.end());
+  std::vector<FileStamp> stamps(paths.size());
+  std::ranges::transform(paths, stamps.begin(), stamp_of);
   const Index3 shape = open_volume_file(paths.front(), options)->shape();
   for (const std::filesystem::path& path : paths) {
     const Index3 own = open_volume_file(path, options)->shape();
@@ -123,7 +124,7 @@ Series open_series(const std::vector<std::filesystem::path>& paths, const ReadOp
   series.found.timesteps = paths.size();
   series.open = [paths, stamps, options](size_t timestep) {
     auto array = open_volume_file(paths.at(timestep), options);
-    stamps[timestep].require_unchanged();
+    require_unchanged(paths[timestep], stamps[timestep]);
     return array;
   };
   return series;

@@ -39,7 +39,7 @@ std::unique_ptr<StoredArray> open_as_stored(const std::filesystem::path& path, c
   ArrayLayout layout{.shape = *options.raw_shape, .encoding = {.type = options.raw_type}};
   // The stated shape is the one after the axes are put in order.
   for (size_t n = 0; n < options.axes.size(); ++n) layout.shape[2 - n] = (*options.raw_shape)[options.axes[n] - 'x'];
-  return open_raw(path, layout, options.header_bytes, options.trailer_bytes);
+  return std::make_unique<StoredArray>(path, layout, options.header_bytes, options.trailer_bytes);
 }
 
 // Stops at the first value if `until_data`.
@@ -76,9 +76,7 @@ bool needs_python(const std::filesystem::path& path, const ReadOptions& options)
 }
 
 std::unique_ptr<StoredArray> open_volume_file(const std::filesystem::path& path, const ReadOptions& options) {
-  FileStamp stamp(path);
   std::unique_ptr<StoredArray> array = open_as_stored(path, options);
-  array->watch(std::move(stamp));
   if (options.is_transposed()) array->take_axes_as(options.axes);
   for (const char axis : options.flipped()) array->flip(axis - 'x');
   Encoding& encoding = array->encoding();

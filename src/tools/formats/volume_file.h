@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/protocol/json.h"
-#include "tools/source/raw.h"
+#include "tools/source/stored_array.h"
 
 namespace dlvr {
 

@@ -9,8 +9,6 @@
 #include <iterator>
 #include <sstream>
 
-#include "tools/source/raw.h"
-
 namespace dlvr {
 namespace {
 
@@ -75,7 +73,7 @@ std::unique_ptr<StoredArray> open_npy(const std::filesystem::path& path) {
   const ArrayLayout layout{.shape = volume_shape(path, parse_shape(after_key(path, header, "shape"))),
                            .fastest = fortran ? FastestAxis::z : FastestAxis::x,
                            .encoding = {.type = parse_descr(path, after_key(path, header, "descr"))}};
-  return open_raw(path, layout, file.tellg());
+  return std::make_unique<StoredArray>(path, layout, file.tellg());
 }
 
 std::string npy_header(std::string_view type, const std::vector<int32_t>& shape) {

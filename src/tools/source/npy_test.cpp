@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "tools/source/raw.h"
 #include "tools/source/test_files.h"
 
 namespace dlvr {
@@ -49,9 +48,9 @@ using RawTest = VolumeFileTest;
 
 TEST_F(RawTest, RefusesTheWrongLength) {
   const auto path = write("a.raw", bytes_of(ramp<float>()));
-  expect_ramp(*open_raw(path, {.shape = kShape}));
-  EXPECT_THAT([&] { open_raw(path, {.shape = {3, 4, 4}}); }, refused_with("it has 240 bytes"));
-  EXPECT_THAT([&] { open_raw(path, {.shape = {3, 4, 6}}); }, refused_with("it has 240 bytes"));
+  expect_ramp(StoredArray(path, {.shape = kShape}));
+  EXPECT_THAT([&] { StoredArray(path, {.shape = {3, 4, 4}}); }, refused_with("it has 240 bytes"));
+  EXPECT_THAT([&] { StoredArray(path, {.shape = {3, 4, 6}}); }, refused_with("it has 240 bytes"));
 }
 
 TEST_F(RawTest, FindsTheLastVoxelOfMoreThanFourBillion) {
@@ -61,7 +60,7 @@ TEST_F(RawTest, FindsTheLastVoxelOfMoreThanFourBillion) {
   std::ofstream(path, std::ios::binary | std::ios::app) << bytes_of(std::vector{7.0F});
 
   for (const FastestAxis fastest : {FastestAxis::x, FastestAxis::z}) {
-    const auto source = open_raw(path, {.shape = geometry.shape, .fastest = fastest});
+    const auto source = std::make_unique<StoredArray>(path, ArrayLayout{.shape = geometry.shape, .fastest = fastest});
     const Voxels corner = read_levels(*source, geometry, geometry.block_count() - 1)[0];
     EXPECT_EQ(corner.at({1535, 1535, 1899}), 7);
     EXPECT_EQ(std::ranges::count(corner.values, 0.0F), std::ssize(corner.values) - 1);

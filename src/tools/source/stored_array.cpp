@@ -1,6 +1,11 @@
 #include "tools/source/stored_array.h"
 
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <cstring>
 
 #include "common/base/check.h"
 
@@ -32,6 +37,56 @@ void reverse_along(int axis, const IndexBox& box, std::span<float> values) {
 
 }  // namespace
 
+Fault bad_file(const std::filesystem::path& path, std::string_view problem) {
+  return {FaultKind::bad_input, "bad_file", fmt::format("{}: {}", path.string(), problem)};
+}
+
+FileStamp stamp_of(const std::filesystem::path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) return {};
+  return {static_cast<int64_t>(status.st_ino), status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+}
+
+void require_unchanged(const std::filesystem::path& path, const FileStamp& stamp) {
+  if (stamp_of(path) == stamp) return;
+  throw bad_file(path, "it has changed since the upload began. Load a copy that stays as it is.");
+}
+
+StoredArray::StoredArray(const std::filesystem::path& path, const ArrayLayout& layout, uint64_t header_bytes,
+                         uint64_t trailer_bytes)
+    : path_(path),
+      stamp_(stamp_of(path)),
+      file_(std::fopen(path.c_str(), "re"), std::fclose),
+      header_bytes_(header_bytes),
+      layout_(layout) {
+  if (!file_) throw bad_file(path, std::strerror(errno));
+  if (layout.fastest == FastestAxis::z) in_file_ = {2, 1, 0};
+  const auto [nx, ny, nz] = layout.shape;
+  if (std::min({nx, ny, nz}) < 1) throw bad_file(path, fmt::format("{} x {} x {} voxels is no volume", nx, ny, nz));
+  std::error_code error;
+  const uint64_t length = std::filesystem::file_size(path, error);
+  if (error) throw bad_file(path, error.message());
+  const double needed = static_cast<double>(header_bytes + trailer_bytes) + layout.bytes();
+  if (static_cast<double>(length) != needed) {
+    const char* hint = static_cast<double>(length) == layout.bytes() + 8
+                           ? " A Fortran record takes --header-bytes 4 --trailer-bytes 4."
+                           : "";
+    throw bad_file(path, fmt::format("it has {} bytes, but a header of {} and {} x {} x {} values of {} bytes make "
+                                     "{:.0f}. Either the file is incomplete, or its shape or type is another.{}",
+                                     length, header_bytes, nx, ny, nz, layout.encoding.type.bytes, needed, hint));
+  }
+}
+
+// With pread, not mmap: the memory in use stays fixed, and a file that shrinks is an error, not a crash.
+void StoredArray::read_at(uint64_t position, std::span<std::byte> bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t got = ::pread(fileno(file_.get()), bytes.data(), bytes.size(), static_cast<off_t>(position));
+    if (got <= 0) throw bad_file(path_, got < 0 ? std::strerror(errno) : "it became shorter while it was being read");
+    position += got;
+    bytes = bytes.subspan(got);
+  }
+}
+
 IndexBox StoredArray::in_file_order(IndexBox box) const {
   for (int axis = 0; axis < 3; ++axis) {
     if (!flipped_[axis]) continue;
@@ -56,9 +111,14 @@ void StoredArray::take_axes_as(std::string_view order) {
 }
 
 std::vector<std::byte> StoredArray::stored_bytes_of(const IndexBox& box) const {
-  std::vector<std::byte> stored(box.count() * encoding().type.bytes);
-  read_stored(in_file_order(box), stored);
-  for (const FileStamp& file : files_) file.require_unchanged();
+  const IndexBox part = in_file_order(box), whole = in_file_order({{}, layout_.shape});
+  const int64_t width = encoding().type.bytes;
+  const int64_t run = int64_t{part.size(0)} * (part.size(0) == whole.size(0) ? part.size(1) : 1);
+  std::vector<std::byte> stored(part.count() * width);
+  for (int64_t done = 0; done < part.count(); done += run) {
+    read_at(header_bytes_ + whole.offset(part.at(done)) * width, std::span(stored).subspan(done * width, run * width));
+  }
+  require_unchanged(path_, stamp_);
   return stored;
 }
 

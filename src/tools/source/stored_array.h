@@ -1,7 +1,11 @@
 #pragma once
 
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+
+#include "common/base/fault.h"
 #include "tools/source/encoding.h"
-#include "tools/source/file_stamp.h"
 #include "tools/source/source.h"
 
 namespace dlvr {
@@ -18,15 +22,24 @@ struct ArrayLayout {
   double bytes() const { return 1.0 * shape[0] * shape[1] * shape[2] * encoding.type.bytes; }
 };
 
-// An array in a file. A format supplies the stored bytes of a box, and this class gives them their meaning.
-class StoredArray : public VolumeSource {
- public:
-  explicit StoredArray(ArrayLayout layout) : layout_(std::move(layout)) {
-    if (layout_.fastest == FastestAxis::z) in_file_ = {2, 1, 0};
-  }
+// The Fault for a file that cannot be read as a volume.
+Fault bad_file(const std::filesystem::path& path, std::string_view problem);
 
-  Index3 shape() const final { return layout_.shape; }
-  void read(const IndexBox& box, std::span<float> values) const final;
+// Changes when a file is written or replaced. A write sets the file's time before it changes any byte, so what was
+// read before a check that passes is of the file as it was.
+using FileStamp = std::array<int64_t, 4>;
+FileStamp stamp_of(const std::filesystem::path& path);
+void require_unchanged(const std::filesystem::path& path, const FileStamp& stamp);
+
+// An array that fills a file but for a header and a trailer. A file of any other length is refused, and reading throws
+// a Fault once it has changed.
+class StoredArray final : public VolumeSource {
+ public:
+  StoredArray(const std::filesystem::path& path, const ArrayLayout& layout, uint64_t header_bytes = 0,
+              uint64_t trailer_bytes = 0);
+
+  Index3 shape() const override { return layout_.shape; }
+  void read(const IndexBox& box, std::span<float> values) const override;
   FiniteRange measure(const IndexBox& box) const;
 
   // These change how the array is understood, so they come before any reading.
@@ -35,23 +48,17 @@ class StoredArray : public VolumeSource {
   Encoding& encoding() { return layout_.encoding; }
   const Encoding& encoding() const { return layout_.encoding; }
 
-  // From now on, reading throws a Fault once that file has changed.
-  void watch(FileStamp file) { files_.push_back(std::move(file)); }
-
- protected:
-  // The whole array, with its axes in the file's order, fastest first.
-  IndexBox stored_extent() const { return in_file_order({{}, layout_.shape}); }
-
  private:
-  // `box` and `bytes` have their axes in the file's order.
-  virtual void read_stored(const IndexBox& box, std::span<std::byte> bytes) const = 0;
-
+  void read_at(uint64_t position, std::span<std::byte> bytes) const;
   IndexBox in_file_order(IndexBox box) const;
   std::vector<std::byte> stored_bytes_of(const IndexBox& box) const;
 
+  std::filesystem::path path_;
+  FileStamp stamp_;
+  std::unique_ptr<FILE, int (*)(FILE*)> file_;
+  uint64_t header_bytes_;
   ArrayLayout layout_;
   Index3 in_file_{0, 1, 2};  // The places of x, y and z among the file's axes, fastest first.
-  std::vector<FileStamp> files_;
   std::array<bool, 3> flipped_{};
 };
 
