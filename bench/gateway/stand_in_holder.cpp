@@ -114,7 +114,6 @@ void StandInHolder::serve_reductions() {
 }
 
 void StandInHolder::serve_notes() {
-  endpoint_.router().on<wire::Writers>(Role::gateway, [](const Incoming<wire::Writers>&) {});
   serve<wire::AskLostTokens>([](const auto&) { return wire::LostTokens(); });
   serve<wire::KeepLostTokens>([](const auto&) { return wire::LostTokens(); });
   serve<wire::ReadHolderList>([](const auto&) { return wire::HolderList(); });

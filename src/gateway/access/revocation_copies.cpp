@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration kCallTimeout = 30s, kRetryPause = 5s, kLookAgain = 1min;
 constexpr Duration kSpreadPatience = 1s, kHearingPatience = 3s, kEditPause = 300ms;
 constexpr Duration kSignatureLifetime = 24h * 3650;
-constexpr int kHashesForEachCall = 200;
+constexpr size_t kCopiesForEachCall = 200;
 
 }  // namespace
 
@@ -27,19 +27,19 @@ RevocationCopies::RevocationCopies(Context& context, const Session& session)
 }
 
 void RevocationCopies::follow_directory() {
-  const size_t before = known_.size() + signed_holders_.size();
+  const size_t before = in_order_.size();
   for (const std::string& hash : context_.catalog.directory().lost_tokens) {
-    if (!known_.insert(hash).second) continue;
-    in_order_.push_back(hash);
+    if (!tokens_.insert(hash).second) continue;
+    in_order_.push_back({hash});
     digest_ += digest_of_lost_token(hash);
   }
   for (const auto& [name, holder] : context_.catalog.directory().holders) {
-    if (!holder.revoked() || signed_holders_.contains(name)) continue;
+    if (!holder.revoked() || !holders_.insert(name).second) continue;
     record::Revocation revocation;
     revocation.set_holder(name);
-    signed_holders_[name] = sign_grant(context_.node.endpoint().credentials(), revocation, kSignatureLifetime);
+    in_order_.push_back({"", name, sign_grant(context_.node.endpoint().credentials(), revocation, kSignatureLifetime)});
   }
-  if (known_.size() + signed_holders_.size() == before) return;
+  if (in_order_.size() == before) return;
   grew_at_ = Clock::now();
   grew_.notify_all();
 }
@@ -65,14 +65,10 @@ Async<> RevocationCopies::require_heard(const char* reason) {
   had_heard_enough_ = true;
 }
 
-bool RevocationCopies::has_all(const Told& told) const {
-  return told.tokens == in_order_.size() && told.holders == signed_holders_.size();
-}
-
 Async<> RevocationCopies::spread() {
   const Time deadline = grew_at_ + kSpreadPatience;
   const auto is_awaited = [this](const auto& entry) {
-    return !has_all(entry.second) && context_.node.fleet().is_live(entry.first);
+    return entry.second->kept < in_order_.size() && context_.node.fleet().is_live(entry.first);
   };
   while (Clock::now() < deadline && std::ranges::any_of(told_, is_awaited)) co_await answered_.wait(deadline);
 }
@@ -82,7 +78,7 @@ bool RevocationCopies::are_kept() const {
   std::set<HolderId> keepers;
   std::set<int> groups;
   for (const auto& [id, told] : told_) {
-    if (!present.contains(id) || !has_all(told) || !context_.node.fleet().is_live(id)) continue;
+    if (!present.contains(id) || told->kept < in_order_.size() || !context_.node.fleet().is_live(id)) continue;
     keepers.insert(id);
     groups.insert(context_.roster.find(id)->group);
   }
@@ -101,55 +97,59 @@ void RevocationCopies::learn_of_holder(const std::string& signed_revocation) {
   }
 }
 
-// Gives those that the holder has, beyond `told_`.
-Async<std::set<std::string>> RevocationCopies::ask(HolderId holder, ConnectionPtr connection) {
+Async<> RevocationCopies::ask(HolderId holder, Told& told) {
   wire::AskLostTokens question;
   question.set_digest(digest_);
   const size_t asked = in_order_.size();
-  const auto reply = co_await connection->call<wire::LostTokens>(question, Lane::control, kCallTimeout);
+  const auto reply = co_await told.connection->call<wire::LostTokens>(question, Lane::control, kCallTimeout);
   for (const std::string& hash : reply.message.hashes()) {
     if (!is_in_force(hash)) continue;
     if (reported_tokens_.insert(hash).second) context_.catalog.changed().notify_all();
   }
   for (const auto& [name, revocation] : reply.message.revoked_holders()) {
-    if (!signed_holders_.contains(name)) learn_of_holder(revocation);
+    if (!holders_.contains(name)) learn_of_holder(revocation);
   }
-  told_[holder] = {.tokens = reply.message.are_the_same() ? asked : 0};
+  if (reply.message.are_the_same()) told.tokens_had = asked;
   heard_.insert(holder);
   answered_.notify_all();
-  co_return std::set<std::string>(reply.message.hashes().begin(), reply.message.hashes().end());
 }
 
+// No call waits for an earlier one, or a slow or full disk would put off the end of a grant.
 Async<> RevocationCopies::keep_told(HolderId holder, ConnectionPtr connection) {
-  std::optional<std::set<std::string>> had;
-  told_[holder] = {};
-  while (connection->is_open()) {
+  const auto told = told_[holder] = std::make_shared<Told>(connection);
+  for (bool is_first = true; connection->is_open();) {
     try {
-      if (!had) had = co_await ask(holder, connection);
-      if (has_all(told_.at(holder))) {
-        had->clear();
-        co_await grew_.wait(Clock::now() + kLookAgain);
-        continue;
+      if (is_first) co_await ask(holder, *told);
+      if (told->open_calls == 0) told->sent = told->kept;
+      while (std::exchange(is_first, false) || told->sent < in_order_.size()) {
+        const size_t end = std::min(told->sent + kCopiesForEachCall, in_order_.size());
+        ++told->open_calls;
+        spawn(context_.node.loop(), tell(told, std::exchange(told->sent, end), end));
       }
-      wire::KeepLostTokens request;
-      size_t next = told_.at(holder).tokens;
-      const size_t holders = signed_holders_.size();
-      // On each connection, so that the signatures are renewed with the certificates.
-      if (told_.at(holder).holders < holders) {
-        request.mutable_revoked_holders()->insert(signed_holders_.begin(), signed_holders_.end());
-      }
-      for (; next < in_order_.size() && request.hashes_size() < kHashesForEachCall; ++next) {
-        if (!had->contains(in_order_[next])) request.add_hashes(in_order_[next]);
-      }
-      if (request.ByteSizeLong() > 0) co_await connection->call<wire::LostTokens>(request, Lane::control, kCallTimeout);
-      told_.at(holder) = {next, holders};
-      answered_.notify_all();
-      continue;
     } catch (const Fault& fault) {
-      spdlog::debug("telling a holder of lost tokens: {}", fault.what());
+      spdlog::debug("asking a holder for lost tokens: {}", fault.what());
     }
-    co_await sleep_for(kRetryPause);
+    co_await grew_.wait(Clock::now() + (is_first || told->kept < in_order_.size() ? kRetryPause : kLookAgain));
   }
+}
+
+Async<> RevocationCopies::tell(std::shared_ptr<Told> told, size_t begin, size_t end) {
+  wire::KeepLostTokens request;
+  request.set_has_more(end < in_order_.size());
+  for (size_t n = begin; n < end; ++n) {
+    const Copy& copy = in_order_[n];
+    // Holders go on each connection, so that the signatures are renewed with the certificates.
+    if (!copy.holder.empty()) (*request.mutable_revoked_holders())[copy.holder] = copy.signed_revocation;
+    if (copy.holder.empty() && n >= told->tokens_had) request.add_hashes(copy.token_hash);
+  }
+  try {
+    co_await told->connection->call<wire::LostTokens>(request, Lane::control, kCallTimeout);
+    if (told->kept == begin) told->kept = end;
+    answered_.notify_all();
+  } catch (const Fault& fault) {
+    spdlog::debug("telling a holder of lost tokens: {}", fault.what());
+  }
+  --told->open_calls;
 }
 
 // No holder is told the hash of such a token, so none can make up its loss.
@@ -165,7 +165,7 @@ bool RevocationCopies::has_catalog_forgotten_token() const {
 // A replica that only lags has caught up by the time that the plan sees it.
 Async<> RevocationCopies::keep_correcting_catalog() {
   Catalog& catalog = context_.catalog;
-  const auto is_revoked = [&](const std::string& name) { return signed_holders_.contains(name); };
+  const auto is_revoked = [&](const std::string& name) { return holders_.contains(name); };
   const std::function plan = [this](const Directory& directory, Txn& txn) {
     if (has_catalog_forgotten_token()) {
       spdlog::warn("the catalog has forgotten that a token was revoked, so it has gone back in time");

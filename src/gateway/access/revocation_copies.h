@@ -11,9 +11,9 @@
 
 namespace dlvr {
 
-// Gives every holder a copy of the catalog's revoked tokens and holders. Revocations are final, so copies merge by
-// union. One that a holder has and the catalog lacks shows that the catalog has gone back: a holder is then revoked
-// again, and for a token, all users' tokens are void. The admin token is also revoked again.
+// Gives every holder a copy of the catalog's revoked tokens and holders, which ends their grants. Revocations are
+// final, so copies merge by union. One that a holder has and the catalog lacks shows that the catalog has gone back: a
+// holder is then revoked again, and for a token, all users' tokens are void. The admin token is also revoked again.
 class RevocationCopies {
  public:
   RevocationCopies(Context& context, const Session& session);
@@ -31,29 +31,35 @@ class RevocationCopies {
   bool are_kept() const;
 
  private:
+  struct Copy {
+    std::string token_hash;                 // Either this,
+    std::string holder, signed_revocation;  // or these.
+  };
+  // How far a connection has got in `in_order_`.
   struct Told {
-    size_t tokens = 0, holders = 0;  // How many of `in_order_`, and of `signed_holders_`.
+    ConnectionPtr connection;
+    size_t tokens_had = 0, sent = 0, kept = 0;
+    int open_calls = 0;
   };
 
   void follow_directory();
   bool has_heard_enough() const;
-  bool has_all(const Told& told) const;
   void learn_of_holder(const std::string& signed_revocation);
   Async<> keep_told(HolderId holder, ConnectionPtr connection);
-  Async<std::set<std::string>> ask(HolderId holder, ConnectionPtr connection);
+  Async<> ask(HolderId holder, Told& told);
+  Async<> tell(std::shared_ptr<Told> told, size_t begin, size_t end);
   bool is_in_force(const std::string& hash) const;
   bool has_catalog_forgotten_token() const;
   Async<> keep_correcting_catalog();
 
   Context& context_;
   const Session& session_;
-  std::set<std::string> known_;
-  std::vector<std::string> in_order_;  // The same, as they became known.
+  std::set<std::string> tokens_, holders_;
+  std::vector<Copy> in_order_;  // The same, as they became known.
   uint64_t digest_ = 0;
   Time grew_at_;
-  std::map<std::string, std::string> signed_holders_;  // Their revocations, by name.
   GrantChecker grants_;
-  std::map<HolderId, Told> told_;
+  std::map<HolderId, std::shared_ptr<Told>> told_;
   std::set<HolderId> heard_;
   bool had_heard_enough_ = false;  // For good, since a recovery puts absent holders on record.
   std::set<std::string> reported_tokens_, reported_holders_;

@@ -74,7 +74,6 @@ struct Keeper::Parts {
         layouts(context),
         revocation_copies(context, session),
         tokens(context, lease, revocations, revocation_copies),
-        write_grants(context),
         recovery(context, revocations),
         attendance(context),
         director(context),
@@ -239,7 +238,6 @@ struct Keeper::Parts {
   Layouts layouts;
   RevocationCopies revocation_copies;
   Tokens tokens;
-  WriteGrants write_grants;
   Recovery recovery;
   AttendanceClerk attendance;
   Director director;
@@ -417,8 +415,8 @@ Async<std::vector<BlockHolder>> Keeper::block_holders(BlockPath path) {
 
 Async<std::string> Keeper::plan_ingest(std::string body, Permit permit) {
   auto request = parse_wire<wire::IngestPlanRequest>(body, "body");
-  wire::IngestPlan plan = co_await dlvr::plan_ingest(parts_->context, parts_->recovery, parts_->layouts,
-                                                     parts_->write_grants, request, permit);
+  wire::IngestPlan plan =
+      co_await dlvr::plan_ingest(parts_->context, parts_->recovery, parts_->layouts, request, permit);
   if (const BlockTable* block_table = parts_->context.catalog.replica().find({plan.dataset(), request.timestep()})) {
     const RegionProgress progress = co_await parts_->regions.progress(*block_table);
     plan.set_regions_built(progress.built);
@@ -447,7 +445,6 @@ Async<std::string> Keeper::create_token(User user, Permit permit) {
 
 Async<void> Keeper::revoke_token(std::string user, Permit permit) {
   co_await parts_->tokens.revoke(std::move(user), std::move(permit));
-  co_await parts_->write_grants.tell_holders();
 }
 
 Async<void> Keeper::confirm(Permit permit) const {
@@ -489,7 +486,6 @@ Async<DrainProgress> Keeper::check_drain(std::string holder, Permit permit) {
 }
 Async<bool> Keeper::revoke_holder(std::string holder, Permit permit) {
   co_await dlvr::revoke_holder(parts_->revocations, holder, std::move(permit));
-  co_await parts_->write_grants.tell_holders();
   co_await parts_->revocation_copies.spread();
   co_return !parts_->context.catalog.directory().holders.at(holder).address().empty();
 }

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "common/protocol/convert.h"
+#include "common/protocol/lost_tokens.h"
 #include "gateway/blocks/reading_back.h"
 #include "gateway/blocks/recording.h"
 
@@ -99,7 +100,7 @@ Async<wire::IngestPlan> place_blocks(Context& context, Layouts& layouts, const U
 
 }  // namespace
 
-Async<wire::IngestPlan> plan_ingest(Context& context, Recovery& recovery, Layouts& layouts, WriteGrants& grants,
+Async<wire::IngestPlan> plan_ingest(Context& context, Recovery& recovery, Layouts& layouts,
                                     wire::IngestPlanRequest request, Permit permit) {
   if (request.dataset_id() == 0) {
     throw Fault(FaultKind::bad_input, "bad_input", "this `dlvr` is older than the cluster. Upgrade the command.");
@@ -112,7 +113,8 @@ Async<wire::IngestPlan> plan_ingest(Context& context, Recovery& recovery, Layout
   wire::IngestPlan plan;
   if (!request.blocks().empty()) plan = co_await place_blocks(context, layouts, target, request);
   plan.set_dataset(dataset->id);
-  plan.set_grant(grants.grant(target.key(), target.permit));
+  target.permit.require();
+  plan.set_grant(context.grant(target.key(), wire::StorageGrant::PUT, digest_of_lost_token(target.permit.hash())));
   plan.set_grant_lifetime_s(static_cast<uint32_t>(to_seconds(Context::kGrantLifetime)));
   plan.set_authority_pem(context.node.endpoint().credentials().authority);
   plan.set_cluster_edge(dataset->cluster_edge);

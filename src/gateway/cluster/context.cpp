@@ -76,16 +76,18 @@ Async<BlockTable> Context::block_table(DatasetPtr dataset, uint32_t timestep) {
   co_return catalog.replica().block_table(*dataset, timestep);
 }
 
-std::string Context::grant(const TimestepKey& timestep, wire::StorageGrant::Right right) {
+std::string Context::grant(const TimestepKey& timestep, wire::StorageGrant::Right right,
+                           std::optional<uint64_t> writer) {
   if (Clock::now() >= grants_expire_) {
     grants_.clear();
     grants_expire_ = Clock::now() + kGrantReuse;
   }
-  std::string& grant = grants_[{timestep, right}];
+  std::string& grant = grants_[{timestep, right, writer}];
   if (!grant.empty()) return grant;
   wire::StorageGrant payload;
   *payload.mutable_of() = to_wire(timestep);
   payload.set_right(right);
+  if (writer) payload.set_writer(*writer);
   return grant = sign_grant(node.endpoint().credentials(), payload, kGrantLifetime + kGrantReuse);
 }
 

@@ -35,8 +35,8 @@ struct Context {
   Duration repair_grace() const { return from_seconds(node.config().policy.repair_grace_s); }
   GracePeriods grace_periods() const { return {repair_grace(), from_seconds(node.config().policy.part_time_grace_s)}; }
 
-  // Lets its bearer do this on any holder, for at least kGrantLifetime.
-  std::string grant(const TimestepKey& timestep, wire::StorageGrant::Right right);
+  // Lets its bearer do this on any holder, for at least kGrantLifetime, or until the token `writer` is revoked.
+  std::string grant(const TimestepKey& timestep, wire::StorageGrant::Right right, std::optional<uint64_t> writer = {});
   static constexpr Duration kGrantLifetime = std::chrono::hours(1);
 
   Node& node;
@@ -54,7 +54,7 @@ struct Context {
 
  private:
   // Signing takes a millisecond of the loop, so grants are used again for a while.
-  std::map<std::pair<TimestepKey, int>, std::string> grants_;
+  std::map<std::tuple<TimestepKey, int, std::optional<uint64_t>>, std::string> grants_;
   Time grants_expire_;
 };
 

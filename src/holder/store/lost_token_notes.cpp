@@ -11,6 +11,7 @@ void LostTokenNotes::add(const Message& message) {
   for (const std::string& hash : message.hashes()) {
     if (!hashes_.insert(hash).second) continue;
     digest_ += digest_of_lost_token(hash);
+    writers_.note_lost(hash);
     ++version_;
   }
   for (const auto& [name, revocation] : message.revoked_holders()) {
@@ -18,7 +19,8 @@ void LostTokenNotes::add(const Message& message) {
   }
 }
 
-LostTokenNotes::LostTokenNotes(Node& node, StorageWorkers& workers) : workers_(workers) {
+LostTokenNotes::LostTokenNotes(Node& node, StorageWorkers& workers, WriterLists& writers)
+    : workers_(workers), writers_(writers) {
   if (wire::LostTokens note; read_note(workers.store.disk(), kFileName, note)) add(note);
   saved_version_ = version_;
   node.router().serve<wire::AskLostTokens, wire::LostTokens>(Role::gateway,
@@ -46,6 +48,7 @@ Async<Parcel<wire::LostTokens>> LostTokenNotes::answer(Incoming<wire::AskLostTok
 
 Async<Parcel<wire::LostTokens>> LostTokenNotes::keep(Incoming<wire::KeepLostTokens> call) {
   add(call.message);
+  writers_.learn(call.message);
   const std::function save_all = [this] { return save(); };
   for (const uint64_t wanted = version_; saved_version_ < wanted;) co_await saving_.run_or_join(0, save_all);
   Parcel<wire::LostTokens> reply;

@@ -6,13 +6,14 @@
 #include "common/net/concurrency.h"
 #include "common/protocol/lost_tokens.h"
 #include "holder/store/workers.h"
+#include "holder/store/writer_lists.h"
 
 namespace dlvr {
 
 // Serves the calls of common/protocol/lost_tokens.proto. A question never waits for the disk.
 class LostTokenNotes {
  public:
-  LostTokenNotes(Node& node, StorageWorkers& workers);
+  LostTokenNotes(Node& node, StorageWorkers& workers, WriterLists& writers);
 
  private:
   template <class Message>
@@ -23,6 +24,7 @@ class LostTokenNotes {
   Async<> save();
 
   StorageWorkers& workers_;
+  WriterLists& writers_;
   std::set<std::string> hashes_;
   uint64_t digest_ = 0;
   std::map<std::string, std::string> revoked_holders_;

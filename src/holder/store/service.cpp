@@ -45,7 +45,7 @@ class StorageService::Parts {
         workers_(store, pulse_.counting(std::move(pace))),
         copier_(node.endpoint(), workers_),
         evidence_(node, workers_),
-        lost_tokens_(node, workers_),
+        lost_tokens_(node, workers_, writers_),
         watch_(node, store, std::move(start_again)) {
     serve({Role::gateway, Role::anonymous}, &Parts::put);
     serve({Role::gateway, Role::holder}, &Parts::read, Lane::bulk);

@@ -8,6 +8,7 @@
 #include "common/base/fault.h"
 #include "common/net/authority.h"
 #include "common/net/grant.h"
+#include "common/protocol/lost_tokens.h"
 #include "common/tiles/tile_index.h"
 #include "holder/store/note_file.h"
 #include "holder/store/sample_blocks.h"
@@ -58,11 +59,7 @@ class StorageServiceTest : public testing::Test {
  protected:
   // As every gateway does on connecting. Until then a holder serves no other holder.
   void SetUp() override {
-    for (const TestHolder* holder : {&a, &b, &c}) {
-      const wire::Source& source = holder->source;
-      run_until_done(loop, gateway.dial_shared(source.address(), Role::holder, source.name()))->send(wire::Writers());
-      call<wire::Inventory>(gateway, *holder, wire::TakeInventory());
-    }
+    for (const TestHolder* holder : {&a, &b, &c}) call<wire::LostTokens>(gateway, *holder, wire::KeepLostTokens());
   }
   ~StorageServiceTest() override { fs::remove_all(dir); }
 

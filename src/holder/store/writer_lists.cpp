@@ -4,16 +4,14 @@ namespace dlvr {
 
 constexpr Duration kGatewayPatience = std::chrono::seconds(10);
 
-WriterLists::WriterLists(Endpoint& endpoint) {
-  endpoint.router().on<wire::Writers>(Role::gateway, [this, &endpoint](Incoming<wire::Writers> list) {
-    for (const std::string& name : list.message.revoked_holders()) endpoint.revoke_holder(name);
-    lost_.insert(list.message.lost().begin(), list.message.lost().end());
-    was_told_ = true;
-    for (const auto& [loader, grant] : loaders_) {
-      if (is_void(grant)) loader->close();
-    }
-    told_.notify_all();
-  });
+void WriterLists::learn(const wire::KeepLostTokens& list) {
+  for (const auto& [name, revocation] : list.revoked_holders()) endpoint_.revoke_holder(name);
+  for (const auto& [loader, grant] : loaders_) {
+    if (is_void(grant)) loader->close();
+  }
+  if (list.has_more()) return;
+  was_told_ = true;
+  told_.notify_all();
 }
 
 Async<> WriterLists::require_unrevoked(ConnectionPtr bearer, wire::StorageGrant grant) {
