@@ -11,7 +11,7 @@ import threading
 
 from harness import Cluster, Node, StartCluster, http_call, wait_for
 from loopback_server import serving
-from uploads import Noise, copies_on, status_of
+from uploads import Noise, block_bytes_on, copies_on, status_of
 
 SO_ATTACH_FILTER = 26
 
@@ -45,11 +45,13 @@ def test_holders_with_no_port_store_draw_and_repair_each_other(start_cluster: St
     noise = Noise(cluster).put_all()
     assert noise.draws_whole(gateway=1)
     wiped, *others = cluster.holders
+    stored = block_bytes_on(wiped)
     wiped.wipe()
     wiped.restart()
     wait_for(lambda: relayed_by(cluster.gateways) > 0, "a copy")
     noise.wait_until_whole()
-    wait_for(lambda: status_of(cluster)["repair"]["blocks_short"] == 0, "the repair")
+    wait_for(lambda: block_bytes_on(wiped) >= stored, "all its copies")
+    wait_for(lambda: (repair := status_of(cluster)["repair"])["current"] and not repair["blocks_short"], "the repair")
     for holder in others:
         holder.kill()
     noise.assert_reads_back()

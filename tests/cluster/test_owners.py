@@ -80,7 +80,7 @@ def test_a_paused_holder_is_off_until_it_is_resumed_or_its_time_has_come(start_c
     wait_for(lambda: "paused until" in holder.log.read_text(), "it to say why it rests")
     holder.restart()
     wait_for(lambda: holder.log.read_text().count("paused until") == 2, "the pause to outlast a restart")
-    assert not any("socket" in os.readlink(file) for file in Path(f"/proc/{holder.pid}/fd").iterdir())
+    assert not any(file.is_socket() for file in Path(f"/proc/{holder.pid}/fd").iterdir())
     assert levels(cluster) == {0}
     assert "h0 is lent" in as_owner(holder, "resume").stdout
     wait_until_ready(cluster, 3)

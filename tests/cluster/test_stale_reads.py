@@ -84,7 +84,11 @@ def test_a_slow_catalog_makes_nothing_seem_absent(cluster: Cluster, leader: Memb
         assert answer.result().status == 200
 
 
-def test_a_denial_from_memory_says_so(cluster: Cluster, leader: MemberProxy) -> None:
+def test_a_denial_from_memory_says_so(cluster: Cluster) -> None:
+    # With no proxy: on busy cores that makes the member seem too far away to tell whether it is silent.
+    cluster.gateways[1].keep_first("endpoints")
+    cluster.gateways[1].restart()
+    cluster.wait_until_serving()
     noise = Noise(cluster, side=1)
 
     def denials() -> list[tuple[int, str]]:
