@@ -53,12 +53,19 @@ block's place in every run of `test_cold_starts.py`.
 
 That left three gaps.
 
-- Members that lagged, and ran all along, show no such chain. So once in each term a gateway hears a majority before it records a block. Its reads do not wait for that.
+- Members that lagged, and ran all along, show no such chain. So once in each term a gateway hears a majority before it believes any read. At first only uploads waited, and a saved block got a 404.
 - Members that join the new quorum would make up that majority. So a member joins only once it has heard a majority too.
 - An upload was checked only when it began, and could be recorded minutes into the state. Now the transaction that records it reads and compares the state. We had looked only at the 0.1 s.
 
-A majority that has run all along can lack a write only as in [catalog-members.md](catalog-members.md#whole-images): its one member with that write was cut off during the election, and is
-overwritten on its return. That member would have to return between the quorum and the mark.
+A majority that has run all along can lack a write only as in [catalog-members.md](catalog-members.md#whole-images): its one member with that write missed the election.
+We took that member to be overwritten on its return. But it knows its write to be committed, so it follows no new leader, and answers reads while its log is the longer one.
+It then made up the majority, and other bytes were saved. So each member is now heard through the log, which that one can no longer apply.
+
+The cost is about four round trips at a gateway's start, after each election, and after 8 s without a read, since old images can reach the same term again.
+A gateway that reaches only two members now serves from memory after an election. Before, it could still read, though not record.
+
+One case is left, found by reasoning. The member is cut off after it has taken the write and before it hears of the commit, so it really is overwritten. Two others lag, the last two
+are old images, and it returns before either of those has marked. No member that a gateway can hear then has a trace of the write. A wrong answer also needs a gateway that never saw it, and the block's three holders down.
 
 ## A wrong guess
 
@@ -71,4 +78,14 @@ of copies that are on no record, about 200 lines. The drain would then have to w
 A recovery wrote its records under no fence. One that had listed a leaver before its copies were handed on could record it after the drain had ended: 3 of 24 runs
 on a loaded machine. The heirs had the data, and repair mended the record within 0.5 s. Listing again whenever a holder had become `drained` did not help (5 of 64),
 since only a drain that revokes sets that flag. Now a drain ends with a fence and a second count, and a recovery that meets a leaver lists the heirs and writes under the fence (0 of 64).
-After ten fenced tries it writes regardless, since a stuck drain raises fences for ever.
+
+That still went by each holder's standing at the first listing. One that was drained while the blocks were being read got all its 216 places back. Now the standing at the write counts,
+every write is fenced, and no revoked holder is recorded.
+
+After ten fenced tries it lists once more and writes regardless, since a stuck drain raises fences for ever. A drain would have to end between that listing and the write.
+That loses nothing: it ends only once heirs have the copies, a spare copy is dropped only after three homes have read theirs back, and the audit that follows records the heirs.
+
+## Two lists of revocations
+
+Gateways told holders of revoked tokens and holders twice: in memory, to end their grants, and on disk, to outlast the catalog. The second list now does both. Its calls used to wait for each other,
+so a hung disk would have put off a revocation by 35 s. Now they do not, and a holder acts before it syncs.

@@ -21,6 +21,14 @@ So a slower processor alone is no likely cause. The faults below were found by r
 | The harness killed a node by its id long after `dlvr down`. | Ids must have come round, which they do after 32,768 threads. | It also compares the start time. |
 | A node's abort or data race failed no test, since other nodes cover for it. | It hides faults, and causes none. | The fixture reads the logs. |
 
+These did fail, with three workers to a core.
+
+| test | cause | fix |
+|---|---|---|
+| A download in the viewer | Chromium reserves the name with an empty file. | `Browser.download` waits for its content. |
+| A part-time holder's grace period | The director missed a return that fell between two of its turns, and kept the earlier absence's date: 2 of 8 runs. | The program goes by the roster's date. |
+| A denial from memory | The test's proxy made the member seem too far away to be called silent: 7 of 8 runs. | It uses no proxy. |
+
 ## Sanitizers
 
 | build | commit | cluster tests | cores, workers | reports | failed |
