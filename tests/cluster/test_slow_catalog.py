@@ -243,7 +243,7 @@ def test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow(start_clu
         assert time.monotonic() - began < 0.2
 
 
-# Not strict: the answer does come in time now and then.
+# Not strict: a stall of 2 s makes the catalog count as down, and that refusal is in time.
 @pytest.mark.xfail(raises=OSError, reason="each step of a change has a time limit, but the whole has none")
 def test_a_revocation_is_answered_in_twenty_seconds_while_the_catalog_is_slow(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
@@ -254,7 +254,7 @@ def test_a_revocation_is_answered_in_twenty_seconds_while_the_catalog_is_slow(st
         contextlib.closing(http.client.HTTPConnection(address, timeout=20)) as connection,
     ):
         for proxy in proxies:
-            proxy.delay_s = 5  # Longer than a change's lease, so it takes about 47 s. With 3 s it mostly takes 9.
+            proxy.delay_s = 6  # A change's lease lasts 5 s, and up to 0.5 s more until etcd looks. It takes 55 s.
         connection.request("DELETE", "/v1/tokens/ada", headers={"Authorization": f"Bearer {cluster.token}"})
         assert connection.getresponse().status in (200, 503)
 
