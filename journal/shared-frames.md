@@ -39,3 +39,17 @@ and a piece in trouble is sent again for those who joined since its last try, at
 An age limit is wrong both ways. A picture from a burst or a cold disk is stale a second later, and one that a limit of 60 s bought is better than any new one.
 So a frame takes the recent picture as its own, plans what it would have drawn alone, and draws that only if it is clearly better.
 The cost is that a poor picture's frame still waits for the load to pass, as it would alone: a POST gets it after 1.5 s and not at once.
+
+## What it gains
+
+`bench/same_view.py --slowdown 40:400 --seed 7`, with `--recent-mb` 0 and 128: 30 holders on four cores of a busy machine, 768², a limit of 2 s. One run of each.
+A cell has the holders' effort, and the worst and the median picture.
+
+| users | not shared | shared |
+|---|---|---|
+| one | 116 M, 38.5 dB | 109 M, 38.5 dB |
+| thirty at once | 183 M, 7 refused, 25.6 dB | 47 M, 26.3 and 26.3 dB |
+| thirty within 2 s | 320 M, 24.5 and 26.1 dB | 95 M, 38.5 and 38.5 dB |
+| thirty within 10 s | 670 M, 24.7 and 29.5 dB | 107 M, 38.5 and 38.5 dB |
+
+The 26.3 dB were not traced. An earlier run gave thirty at once 38.5 dB for 95 M. The low effort suggests a pass that was given up, as lone frames' first passes on this fleet were too.
