@@ -675,6 +675,7 @@ components:
           maxItems: 2
         data: {type: string, description: Identifies the timestep's voxels and where they lie.}
         dataset_id: {type: string, description: The id of the dataset that it was drawn from.}
+        colour_dataset_id: {type: string, description: The same of the one that it is coloured by.}
         seq: {type: integer}
         final: {type: boolean}
         blocks:
