@@ -29,12 +29,17 @@ Each plan replaces all that has not begun, so there is nothing to cancel. Fillin
 Filling went from 3% to 79%, and draining to 81%. At 3,000 simulated holders they are 68% and 87%, and a site's repair is 71%.
 With links of 32 to 200 Mbit/s it was 50% with 26 copies for each holder, and 61% with 130: narrow links make a long tail.
 
-**Two cases fail at 3,000 holders, and the tests that pass are smaller.** `copying_test.cpp` keeps both at 3,000 as expected failures.
+Two cases failed at 3,000 holders while a job took the source with the fewest jobs.
 
-| case | bar | at 3,000 holders | the test that passes |
-|---|---|---|---|
-| A site's repair over unequal links | Over 50% of the links | Just short of 50% | 61% at 600 holders |
-| Two sites are lost | No block has only one copy after 40% of the repair's time | 58% (73 s of 126 s) | 33% at 300 holders |
+| choice of the source | a site over unequal links: share used (the bar is 50%) | two sites lost: some block has one copy for |
+|---|---|---|
+| The fewest jobs, up to six | 49.8% | 73 s of 126 s |
+| … up to three | 53% | 117 s of 127 s: other jobs take the places that last copies wait for |
+| The fewest jobs for the pace that it has shown | 59% | 69 s of 129 s |
+| **… counting the jobs that only it can send** | 59% | 65 s of 128 s |
+
+The second bar was 40% of the repair's time, and **only a slower repair could meet it**: one holder has 20 last copies, and its link needs 57 s for them, which is 45%.
+So at 3,000 holders the bar is now 1.2 times that link's time, which the first three rows miss. At 300 holders it is still 40%.
 
 A real site of three holders, with 139 MB, gave 45% before the window was changed. Its 200 jobs are mostly start and tail.
 In blocks of 128³, 667 MB took 8 s when idle (55%), and 405 MB took 7 s under frames (31%), with no loss of quality. `copying.py site` gave 29% under frames.

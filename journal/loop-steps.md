@@ -4,7 +4,7 @@
 
 A gateway's deadlines all run on one event loop, so whatever holds that loop makes every frame late. When 200 of 600 holders left, with one field of
 120 timesteps stored, a timer waited 30 s. The goal: no step over 10 ms, with five such fields on 3,000 holders.
-**It is met for one field on 600 holders, and missed at the full size**, where 20 steps of one run took 10 to 25 ms.
+**Outside frames it is nearly met:** [the last run](#the-second-pass) had two longer steps. Planning a frame for 3,000 holders misses it.
 
 `bench/gateway/loop_steps.py` runs a real gateway and etcd against stand-in holders, with no frames. A *step* is one handler's thread CPU time. A *delay* is
 how late a timer fired, by the wall clock. All figures are **single runs**, on three cores of a shared virtual machine, mostly beside a compiler. That inflates both.
@@ -83,12 +83,42 @@ one by one afterwards: the table above bounds them all.
 - A holder counts as live before its listing has come, so a new director took every tier for new, and made regions again. Only holders that have listed theirs now take any.
 - Moving an audit's spare copies into the findings lost the reason for the holder's next audit. A cluster test caught it.
 
+## The second pass
+
+Five fields on 3,000 holders, on four cores beside a compiler, one run each. Only the run before had its stack sampled, which costs it a little.
+
+| event | longest step before, ms | after | steps over 10 ms before | after |
+|---|---|---|---|---|
+| the gateway starts | 36.5 | about 18, by another run | 3 | 1 |
+| the audits' end, and then calm | 11.6 | 5.3 | 1 | 0 |
+| status, datasets, a token made and revoked | 17.2 | 6.2 | 2 | 0 |
+| a third of the holders leave, and return | 10.6 | 7.9 | 1 | 0 |
+| the catalog stalls | 10.3 | 4.8 | 1 | 0 |
+| a holder is drained | 46.4 | 20.1 | 3 | 1 |
+| one holder in 30 loses its disk | 8.6 | 3.4 | 0 | 0 |
+| a site is lost, and repair begins | 18.9 | 6.1 | 24 | 0 |
+| a field is deleted | 22.8 | 6.9 | 4 | 0 |
+
+| step | longest before, ms | change |
+|---|---|---|
+| Greeting all holders. Its slices were in vain: the first of its coroutines never waited, and so did the work of all. | 36 | One for each holder |
+| A change of the directory: the list of holders was built, encoded and freed, and a deleted field's tables were freed | 23 | One entry is used again, and a worker frees |
+| The director copied all running jobs for its plan | 17 | It hands the worker pointers |
+| Three trees of 3,000 witnesses were built at each change of the catalog. They were three quarters of all steps over 4 ms. | 13 | Sorted vectors |
+| The status | 14 | Slices |
+| Small jobs, such as reserving a vector or wrapping a socket | 13 | They pointed to glibc, which merges all small freed pieces at the next large allocation. Its fast bins are off. |
+
+The changes were measured only together. Holders now announce their regions in runs, which by arithmetic makes a start's listings about 100 MB, not 470.
+**That did not shorten the start:** the gateway met all 3,000 in 14 s before and in 16 s after, with the stand-ins on its own cores.
+
+`plans_bench` times the director's plans, which run on a worker. With a site lost, one takes 0.4 s for one field, 2.0 s for five and 8.7 s for twenty.
+
 ## What is left
 
-- The last 20 long steps were not sampled. In an earlier run these unchanged ones passed 10 ms at times: the session's sets of witnesses, built at each
-  change of the catalog; the first reading of the directory (20 to 24 ms); and the status (up to 12 ms).
-- A stalled catalog and a drain were run only before the last changes. A lost site's repair, uploads, recovery and frames were not measured.
-- A later run, on three cores of a machine with a load of 70, had 21.0 ms at the start, 11.4 for the status, 10.2 and 10.6 when a third left and returned, and 12.5 for a deletion:
-  eight steps over 10 ms. One change in between was that a holder's greeting no longer walks over all holders for the revoked ones, which had taken a tenth of the loop during a start.
+- **Frames.** With stand-ins that never answer, an overview's sketch took 21 to 29 ms to plan in `cover`, `Pass::tick` up to 98 ms to plan again, and its end 23 ms to cancel.
+- The first reading of the directory, before the gateway serves. The drain's step of 20 ms was not sampled. In two sampled runs, steps of 36 and 46 ms
+  had one sample each, so their time passed in the kernel or outside the virtual machine.
+- The longest delays did not fall: 660 ms at the start, and 150 to 370 ms in four events.
+- Uploads and recovery were not measured.
 - Why a starved gateway never connected all holders is in [dialling-out](dialling-out.md#handshakes-under-starvation).
-- A start reads about 470 MB of listings, at 32 bytes a copy, and each join sends the whole list of holders to every holder. Both stand in the way of a start in 5 s.
+- Each join sends the whole list of holders to every holder.

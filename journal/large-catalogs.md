@@ -1,0 +1,73 @@
+# Twenty fields in the catalog
+
+A field is 120 timesteps of 32,768 blocks. 0.3.0 took seven. With five, a gateway had 2.7 GB, and kept only half of the summaries.
+All runs are **single ones**, with one catalog member, disks in memory and every holder down, on four cores that were shared with other work.
+
+## The roofline
+
+| of 20 fields | bytes | who needs them |
+|---|---|---|
+| Homes and fingerprints, 14 bytes a block | 1.1 GB | The director needs all. A frame needs 0.5 MB. |
+| Summaries, 192 bytes a block | 15.1 GB | Only frames, 6.3 MB at a time. They never change. |
+
+On a link of 1 Gbit/s, and in etcd's base64, five fields' homes take 3 s and twenty's 12 s. So a start must not wait for them.
+A timestep's summaries take 67 ms there, or 670 ms at 100 Mbit/s, and 13 ms from a disk of 500 MB/s. So they belong on the gateway's disk.
+
+## Where the summaries are kept
+
+| option | verdict |
+|---|---|
+| On holders, or made again from the voxels | Frames must come with any holders lost, and scores may not depend on faults. Making a timestep's again reads 2 TB. Not built. |
+| Files beside etcd, on its members | etcd would stay near 2.5 GB. But it needs its own replication, rejoining, scrubbing and back-ups, and a member's disk holds as much. Not built. |
+| Fewer or coarser figures | The old limit leaves 82 bytes a block, homes included. It would change the scores of stored data. Not built. |
+| **In etcd, packed, under a quota of 32 GiB** | Every promise keeps its mechanism. Chosen. |
+
+Bytes a block, with each page coded by itself, for the three synthetic volumes in blocks of 32³ and of 256³:
+
+| code | bytes |
+|---|---|
+| zstd | 143–177 |
+| zstd, column by column | 134–167 |
+| … of the differences between bands | 121–146 |
+| … of what the best of eight predictions leaves of each column | 105–126 |
+| **A Rice code of that, with its own width for each column** | 106–123 |
+
+I had hoped that packing alone would do. It gives 1.6, and 20 fields needed 3.9. So the quota does the work, and packing saves three tenths of
+the file, of back-ups and of a member's rejoining. Only full pages are packed. No release changes those, so an older gateway cannot damage one, and old pages need no migration.
+The filler had written random bytes, which hide any such gain. It now repeats four pages of the volume that packs worst, and `--noise` gives the random bytes.
+
+A member had 7.7 GB of memory after five fields. That is etcd's log: up to 15,000 transactions of up to 1.4 MB. Now it is 7,000, of 0.43 MB at most.
+
+## The gateway
+
+| change | why |
+|---|---|
+| Summaries are copied to its disk, and memory has 512 MB of them, not 2,048 | Any timestep is near, also after a restart and while the catalog is down. |
+| Rankers' looks count against that memory | They are up to 34 MB for a timestep of 6.5, and no limit had covered them. |
+| Homes are read in 16 stretches, four at a time, before any summaries | Reads, merges and the reading ahead had all waited for each other. |
+| The director records how many of a dataset's first timesteps are ready | The list of datasets, which is the viewer's first call, had waited for every page of every dataset. |
+
+The changes were measured only together. The run before had more competition for its cores, so its times are too long, and its summaries were random bytes.
+
+| five fields' timesteps | before | after |
+|---|---|---|
+| The catalog's file | 4.42 GB | 3.15 GB |
+| A member's memory besides | 7.7 GB | 3.8 GB |
+| A first frame, most of which waits for holders that are down | 3.4 s | 3.4 s |
+| All homes | 33 s | 5.2 s |
+| A gateway's memory, idle and after frames of 40 timesteps | 2.4 and 2.7 GB | 0.9 and 1.3 GB |
+| Its processor a minute after the start, when it is now filling its disk | 0.33 cores | 0.84 cores |
+
+A timestep's summaries take 79 ms from a catalog on loopback, and 6 ms from the gateway's files. The list of datasets still took 4.1 s, hardly less than all homes.
+It may have waited for the recovery that follows a member's restart. That was not looked into.
+
+**Twenty fields were not run to the end.** The file had passed 8.3 GB, or 13 fields, at the last look. The run was then stopped, because the shared machine ran out of memory.
+By arithmetic they take 12.6 GB of the 25.8 that are allowed, or 17.7 if nothing can be packed, and layouts add 0.5.
+
+## What is left
+
+- A member that rejoins, a back-up and a defragmentation all move the whole file. None was run at this size, and nor were five members. etcd's makers suggest 8 GB at most.
+- The scrub reads 100 kB/s, so 20 fields take it about 30 hours for each member.
+- Every gateway keeps all homes, at 55 MB a field. Fingerprints are over half of that, and could go to the disk too.
+- The index of a timestep's regions is never freed once a frame has asked for it.
+- Filling a gateway's disk shares its link with frames. What that costs them was not measured.
