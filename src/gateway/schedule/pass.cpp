@@ -340,7 +340,9 @@ bool Pass::is_failing() const {
   const Dispatcher::Tally& tally = dispatcher_.tally();
   if (is_over()) return false;
   const bool is_declined = tally.effort_declined > frame_.fleet.tuning.give_up * tally.effort;
-  if (!terms_.is_sketch) return is_declined && tally.declined >= kManyDeclined && !terms_.full_detail;
+  // A coarser level takes an eighth of the reading, so backups shrink such a pass, and it keeps its place at the disks.
+  const bool is_disk_bound = plan_.demand[kDisks] > plan_.demand[kHolders];
+  if (!terms_.is_sketch) return is_declined && !is_disk_bound && tally.declined >= kManyDeclined && !terms_.full_detail;
   if (is_declined && begun_ + 4 * duration() > times_.finish) return true;
   // The few near holders that answer long before the rest are no sample, so the pace of their results must agree.
   const Duration taken = tally.last_result - begun_;
