@@ -13,6 +13,8 @@ One page for each key design decision: the problem, the options with their numbe
 | | [scheduler](scheduler.md) | How few rules will do, and what does each gain? |
 | | [fewer-rays](fewer-rays.md) | How many rays does a pass need, and what do fewer gain? |
 | | [one-deadline](one-deadline.md) | What replaces the trial and the drafts, and what ends the cliff? |
+| | [crowds](crowds.md) | Where do the worst frames of ten times the users lose their quality? |
+| | [shared-frames](shared-frames.md) | How do equal requests share a frame, with true events for each? |
 | | [true-timeouts](true-timeouts.md) | When may a frame say that its time ran out? |
 | | [stability](stability.md) | Why did it collapse on real processes, and what made it steady? |
 | | [admission](admission.md) | When is a frame refused, and what limit is suggested? |
@@ -31,6 +33,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [partial-images](partial-images.md) | How are they packed, and how precisely? |
 | | [holder-costs](holder-costs.md) | Where did the rest of a holder's time go? |
 | | [cold-disks](cold-disks.md) | How are 64 MB bricks read in time? |
+| | [reading-ahead](reading-ahead.md) | How does playback keep cold disks busy? |
 | | [tiles](tiles.md) | How few bytes does a cold view need? |
 | | [fresh-memory](fresh-memory.md) | Where does a large brick get decoded? |
 | | [network](network.md) | How do nodes talk? |
@@ -47,6 +50,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [regions](regions.md) | Which get the coarse copies, and who builds them? |
 | | [catalog](catalog.md) | What goes in etcd, and how does repair avoid races? |
 | | [evidence](evidence.md) | What may destroy a copy, and who checks the catalog? |
+| | [large-catalogs](large-catalogs.md) | How do twenty fields fit into the catalog and the gateways? |
 | | [recovery](recovery.md) | How is a lost catalog rebuilt? |
 | | [recovering](recovering.md) | What is enough to trust a catalog after a cold start? |
 | | [final-drains](final-drains.md) | How does a drain outlast a restore? |
@@ -62,6 +66,11 @@ One page for each key design decision: the problem, the options with their numbe
 | | [sharing-a-gateway](sharing-a-gateway.md) | What may one user take of a gateway? |
 | | [numbers](numbers.md) | How do values, slices and figures get out? |
 | | [reductions](reductions.md) | How does a sum get the same bits from whichever holders answer? |
+| | [oblique-projections](oblique-projections.md) | What is a pixel of a projection along any direction? |
+| | [fields](fields.md) | Are fields channels of one block, or datasets that follow a lead? |
+| | [figures](figures.md) | How are cuts, surfaces and a second field drawn? |
+| | [presets-and-keyframes](presets-and-keyframes.md) | Who reads ParaView's presets, and how are requests interpolated? |
+| | [assembled-volumes](assembled-volumes.md) | How are ranks' files joined, and spherical grids resampled? |
 | | [importers](importers.md) | How does one file give one result by every route? |
 | | [one-reader](one-reader.md) | Where are files' conventions interpreted, and at what cost? |
 | | [refusing-what-is-ambiguous](refusing-what-is-ambiguous.md) | Which axes, coordinates and unwritten parts are not guessed? |
@@ -69,6 +78,8 @@ One page for each key design decision: the problem, the options with their numbe
 | | [viewer-verdict](viewer-verdict.md) | Who says that a picture is current? |
 | | [first-picture](first-picture.md) | What does a dataset's name alone show? |
 | | [clients](clients.md) | How do clients fail over? |
+| | [failing-over](failing-over.md) | And at peak traffic? |
+| | [idle-views](idle-views.md) | How does a view that is left alone improve? |
 | | [slow-clients](slow-clients.md) | Where does a stale frame wait? |
 | | [viewer-from-anywhere](viewer-from-anywhere.md) | How does the viewer cope with proxies and slow links, and draw slices? |
 | proof | [checking](checking.md) | How are pictures checked at true size? |

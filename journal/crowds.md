@@ -44,12 +44,12 @@ At 100 frames a second, in cores, of 19.5 that the slowdowns allow:
 | The drawing threads in the system's kernel and the C library | 3.6 |
 | The event loop: TLS, the socket, the queue. About 1.3 of it is heartbeats. | 6.1 |
 
-So the roofline, with free tasks, is four times the drawing that is done, or by the design's table about 8 dB of the median. A task there draws for 0.4 ms, and its order wakes a process whose caches are cold.
-A piece of level 0 or 1 has three holders of 600, so an order seldom has a second task. On whole cores with blocks of 256³ the same overhead is a fiftieth of a task.
+So the roofline, with free tasks, is four times the drawing that is done. A task there draws for 0.4 ms, and its order wakes a process whose caches are cold.
+A piece of level 0 or 1 has three holders of 600, so an order seldom has a second task.
 
 | change | by the profile |
 |---|---|
-| Small bricks are ranked only once the cache is full | The loop's trees fell from 0.35 cores to 0.15. |
+| Small bricks are ranked only once the cache is full | The loop's trees took 0.35 cores at 40 frames a second, and now take 0.15 at 100. |
 | News gets 2% of a holder's processor; a task counts 110,000 of effort, not 50,000; a pass prefers holders that it already has | 119,000 packets a second fell to 90,000, and the loop from 6.1 cores to 5.2. |
 | Regions under 2 MB are kept decoded without waiting for an idle moment | Not isolated. It needs eight uses, so 15 s hardly show it. |
 | A gateway's network threads nap for 2 ms; wider vectors enlarge the rays | Gateways' other threads at 40 frames a second: 4.7 cores to 4.05. |
@@ -59,6 +59,17 @@ A piece of level 0 or 1 has three holders of 600, so an order seldom has a secon
 
 At 10 frames a second the six worst frames, at 37 to 39 dB, were all close views of thin shells with half the rays. Their error was forecast at 1 to 3, and their pictures showed 11 to 22, too late for another pass.
 Only the same stream's next turn learnt from that. Now every view with that transfer function does.
+
+## Tried and left
+
+| change | before | after |
+|---|---|---|
+| At 40 frames a second, `patience` 3 and `target` 0.36: a third fewer second tries | 32.9 / 43.3 | 31.1 / 43.6 |
+| Close views of blocks of 256³: a pass of a quarter of the rays before one that needs much of the time (`23215651`) | 21.8 / 48 | 20.3 / 48 |
+| There, `risk` 2 | 20.6 / 48 | 19.7 / 48 |
+
+The machine's cores measured a quarter faster in the first row than in the tables above. The other rows met 4 to 24 cores of other programs, so they show only that neither is a cure.
+With such blocks, half of a pass's work is decoding, which fewer rays do not lessen. Hot blocks need more holders that keep them decoded.
 
 ## Wrong guesses
 

@@ -25,6 +25,17 @@ An order that reads ahead is no task. As a task at the lowest priority, its bric
 
 **A steep price is wrong for a few large frames.** With the holders' curve, the disks' logarithm swung between 4 and 14, and the frames at its peaks had 19 to 23 dB.
 
+**Giving up a pass loses its place at the disks.** With the final prices, another seed of 60 s had 23.0 / 48, where `a02e061` had 29.1 / 48. 41 passes were given up, and their frames then found no room.
+
+| cure | headline / median |
+|---|---|
+| Higher prices: four settings of `base`, `target` and `gain` | 26.0 to 28.0 / 38 to 41 |
+| No pass is given up, and `base` 6 | 29.8 / 44.6 |
+| **None that the disks bound is given up** | 30.9 / 45.8 |
+| The same with a disk meter that is slower to believe a slow read, and three settings of prices | 24.1 to 30.2 / 42 to 47 |
+
+The disks are busy for four fifths of that run, and seek for two fifths of that. So what is left is bytes and seeks: a brick of level 0 lies in up to 18 sections.
+
 **Reads from the system's cache hide the disk.** After a start, a holder's meter had so many free bytes in it that the first frame planned 4 ms of reading for what took 2.5 s, and gave up four passes.
 One slow read now weighs as much as all before it.
 

@@ -112,6 +112,19 @@ TEST_F(Overload, APassThatIsWidelyHandedBackGivesWayToASmallerOne) {
   EXPECT_THAT(manifest.events, IsEmpty());
 }
 
+TEST_F(Overload, APassThatTheDisksBoundIsMendedAndNotGivenUp) {
+  add_test_holders(scheduler.fleet(), 1e9);
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.reads.cold[0] = {1e-7, 0, 1};
+  request(1);
+  run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
+  const size_t planned = sent.size();
+  run_for(300ms, [&](const SentTask& task) {
+    return task.index < planned ? std::optional(ResultKind::declined) : std::nullopt;
+  });
+  ASSERT_GT(sent.size(), planned);
+  EXPECT_LT(sent[planned].task.id - sent[planned - 1].task.id, sent.size()) << "it is of another pass";
+}
+
 TEST_F(Overload, AFinerPassIsRecoveredFromAStalledHolderThatAlsoOwesTheSketch) {
   add_test_holders(scheduler.fleet(), 1e9);
   for (const HolderId holder : {0, 3, 6}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
