@@ -118,15 +118,18 @@ def test_previews_and_finals_equal_the_reference_and_can_be_drawn_again(cluster,
     assert client.render(frames[-1]).request == client.render(frames[-1].request).request == frames[-1].request
 
 
-def test_they_equal_the_reference_with_fewer_rays(start_cluster):
+@pytest.mark.parametrize("figure", FIGURES)
+def test_they_equal_the_reference_with_fewer_rays_while_holders_are_dead_and_paused(start_cluster, figure):
     cluster = with_data(start_cluster("--set", "policy.schedule=grid:3"))
+    cluster.holders[0].kill()
+    cluster.holders[1].pause()
     with dlvr.Client.local(cluster.dir) as client:
-        for figure in FIGURES.values():
-            view = {"width": 301, "height": 203, "limit_ms": 20_000, **figure}
-            large, small = (next(client.progressive("nova", **view, allow_smaller=may)) for may in (False, True))
-            assert large.rays != large.size and small.has_smaller_png and not large.missing_blocks
-            assert violations(cluster, large.png) == violations(cluster, small.png) == []
-            assert small.image.shape == large.image.shape
+        view = {"width": 301, "height": 203, "limit_ms": 20_000, **FIGURES[figure]}
+        large, small = (client.render("nova", **view, allow_smaller=may) for may in (False, True))
+        assert large.rays != large.size and small.has_smaller_png and not large.missing_blocks
+        assert violations(cluster, large.png) == violations(cluster, small.png) == []
+        assert small.image.shape == large.image.shape
+    cluster.holders[1].resume()
 
 
 def test_they_are_whole_and_right_while_holders_are_dead_and_paused(start_cluster):
