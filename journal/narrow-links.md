@@ -57,3 +57,8 @@ No setting won both. The dear one has a fifth of the frames with holes, and a ho
 | Larger regions at levels 1 and 2 | Too few holders share a close view. A throwaway patch. |
 | A code that checks its own error | See [partial-images.md](partial-images.md). |
 | Blending on holders (layout D) | Not built. It is the one design that would lift this limit altogether. But a frame has up to 500 drawers, each of which would need a standing TLS connection to its blender, and one straggling blender would lose the whole finer pass. |
+
+## A sketch behind an export's results
+
+Beside an export on 10 Mbit/s, a frame with 5 s came wholly black in 4 to 6 of 24 runs, if its holders had many cores. Their threads had each drawn a wide stripe at once, so megabytes waited for the link.
+Urgent work was drawn only while less than 0.2 s of results waited, although its own would have passed them all. Now only urgent bytes count against it.

@@ -48,6 +48,7 @@ void UplinkWatch::update() {
       uplink.stalled.insert(requester);
     }
     if (unsent > 0) uplink.unsent_for[requester] = unsent;
+    if (const size_t urgent = outlet.connection->unsent_bytes(Lane::urgent)) uplink.urgent_for[requester] = urgent;
   }
   const bool work_waits = draw_threads_.with_queue([&](DrawQueue& queue) {
     queue.set_uplink(std::move(uplink));

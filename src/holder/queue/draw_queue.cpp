@@ -98,8 +98,10 @@ class DrawQueue::Forecast {
     const Uplink& uplink = queue_.uplink_;
     if (uplink.bytes_per_s == 0) return ends.last_s;
     const double last_bytes = std::min<double>(entry.bytes_left(), kProgressBytes);
-    return std::max(ends.last_s + last_bytes / uplink.bytes_per_s,
-                    (uplink.unsent_bytes + ends.bytes) / uplink.bytes_per_s);
+    double ahead = uplink.unsent_bytes, urgent = queue_.most_unsent_bytes();
+    for (const auto& [requester, bytes] : uplink.urgent_for) urgent += bytes;
+    if (entry.job->task.priority == Priority::urgent) ahead = std::min(ahead, urgent);
+    return std::max(ends.last_s + last_bytes / uplink.bytes_per_s, (ahead + ends.bytes) / uplink.bytes_per_s);
   }
 
   void accept(const Entry& entry, const Ends& ends) {
@@ -261,9 +263,9 @@ double DrawQueue::most_unsent_bytes() const {
 }
 
 bool DrawQueue::has_room(const Entry& entry) const {
-  const auto unsent = uplink_.unsent_for.find(entry.job->requester);
-  const double most = most_unsent_bytes() * (entry.job->task.priority == Priority::urgent ? 2 : 1);
-  return unsent == uplink_.unsent_for.end() || unsent->second < most;
+  const auto& ahead = entry.job->task.priority == Priority::urgent ? uplink_.urgent_for : uplink_.unsent_for;
+  const auto unsent = ahead.find(entry.job->requester);
+  return unsent == ahead.end() || unsent->second < most_unsent_bytes();
 }
 
 bool DrawQueue::waits_for_uplink() const {
@@ -404,7 +406,9 @@ void DrawQueue::answer(Entry& entry, ResultKind kind) {
   result.kind = kind;
   totals_.answered += result.effort;
   if (uplink_.bytes_per_s > 0) uplink_.unsent_for[entry.job->requester] += result.packed.size();
-  answers_.push_back({entry.job->requester, std::move(result), entry.job->task.priority == Priority::urgent});
+  const bool is_urgent = entry.job->task.priority == Priority::urgent;
+  if (uplink_.bytes_per_s > 0 && is_urgent) uplink_.urgent_for[entry.job->requester] += result.packed.size();
+  answers_.push_back({entry.job->requester, std::move(result), is_urgent});
   if (kind != ResultKind::absent || entry.job->task.region) return;
   for (const Fetch& fetch : entry.job->fetches)
     answers_.back().suspects.push_back({fetch.key.of, fetch.key.corner, fetch.key.fingerprint});

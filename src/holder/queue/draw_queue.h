@@ -54,6 +54,7 @@ struct Uplink {
   double unsent_bytes = 0;                 // Without those that wait for a requester that has stalled.
   std::map<Requester, double> unsent_for;  // With them.
   std::set<Requester> stalled;
+  std::map<Requester, double> urgent_for;  // Of the unsent bytes, those that an urgent result cannot pass.
 };
 
 // Other programs have all the cores. The speed meter learns that only when a turn ends, which may take seconds.

@@ -266,6 +266,14 @@ TEST_F(DrawQueueTest, ARequesterThatDoesNotReadHoldsUpOnlyItsOwnWorkAndLittleIsD
   EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2, 1));
 }
 
+TEST_F(DrawQueueTest, AnUrgentTaskPassesResultsThatWaitForTheLink) {
+  queue.set_uplink({.bytes_per_s = 1e6, .unsent_bytes = 2e7, .unsent_for = {{1, 2e7}}});
+  add(1, 10ms, 60s);
+  add(2, 10ms, 1s, Priority::urgent);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2));
+}
+
 class SharedDrawQueueTest : public DrawQueueTest {
  protected:
   SharedDrawQueueTest() : DrawQueueTest(2) {}
