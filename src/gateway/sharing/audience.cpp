@@ -30,9 +30,10 @@ void Audience::note_composing(FrameId id, const Picture& picture) {
 
 void Audience::composed(FrameId id, Png png, std::shared_ptr<const PngParts> parts, Time now) {
   Member& member = members_.at(id);
-  const auto picture = std::make_shared<SharedPicture>(*FrameHandle::of(scheduler_, id), std::move(*member.composing),
+  // Telling the scheduler of this picture may begin the next one.
+  Picture made = std::exchange(member.composing, std::nullopt).value();
+  const auto picture = std::make_shared<SharedPicture>(*FrameHandle::of(scheduler_, id), std::move(made),
                                                        std::move(png), std::move(parts), now);
-  member.composing.reset();
   if (picture->is_lasting() && is_better(*picture, best_)) best_ = picture;
   if (is_better(*picture, member.held)) member.held = picture;
   if (member.missed) offer(id, std::exchange(member.missed, nullptr), id, now);

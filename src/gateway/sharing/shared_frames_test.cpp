@@ -108,6 +108,15 @@ class Sharers : public ScriptedScheduler {
   SharedFrames sharing{scheduler, kRecentBytes};
 };
 
+TEST_F(Sharers, APassThatEndsWhileTheSketchIsComposedIsSharedWhole) {
+  const Client& first = ask(std::nullopt);
+  run(100ms, all_draw);
+  const Client& second = ask();
+  run(100ms, all_draw);
+  EXPECT_EQ(frames_drawn(), 1);
+  EXPECT_EQ(second.last().ids, first.last().ids);
+}
+
 TEST_F(Sharers, EqualRequestsAreDrawnOnceAndEachHasItsOwnManifest) {
   std::vector<Client*> clients;
   for (int n = 0; n < 30; ++n) {
