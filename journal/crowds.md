@@ -59,6 +59,7 @@ A piece of level 0 or 1 has three holders of 600, so an order seldom has a secon
 
 At 10 frames a second the six worst frames, at 37 to 39 dB, were all close views of thin shells with half the rays. Their error was forecast at 1 to 3, and their pictures showed 11 to 22, too late for another pass.
 Only the same stream's next turn learnt from that. Now every view with that transfer function does.
+The factor multiplies each level's own loss, which is less at coarse levels. So a large one may make level 1 seem better than level 0. Frames held to one grid have been seen to end on both; that was not traced.
 
 ## Tried and left
 

@@ -53,3 +53,8 @@ A cell has the holders' effort, and the worst and the median picture.
 | thirty within 10 s | 670 M, 24.7 and 29.5 dB | 107 M, 38.5 and 38.5 dB |
 
 The 26.3 dB were not traced. An earlier run gave thirty at once 38.5 dB for 95 M. The low effort suggests a pass that was given up, as lone frames' first passes on this fleet were too.
+
+## A crash under load
+
+When a finer pass had ended while its sketch was composed, telling the scheduler of the sketch began the next picture, whose record was then wiped with the last one's. The gateway went on with freed memory.
+At 100 frames a second all six gateways died, and at 40 one. No test had shown it, partly since nearly all cluster tests turn sharing off, so that a repeated view is drawn again.
