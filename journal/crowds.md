@@ -32,6 +32,19 @@ With it, the longest backlog fell from 0.99 to 0.55 s, and the passes that were 
 
 **A price by the time that is left punishes the poor.** The surge was the square of the backlog over the frame's remaining time, so a frame that had got nothing paid more at each try.
 
+## In turn
+
+At 10 frames a second, on a fresh machine without AVX-512. A cell has the headline, and the cores of holders and gateways.
+
+| seed | `a02e061` | `073313ef`: all of this page, reading ahead and shared frames |
+|---|---|---|
+| 30201 | 23.3 dB, 12.7 + 4.4 | 35.2 dB, 11.9 + 3.7 |
+| 30202 | The recorder lagged 11 s | 37.7, 10.9 + 3.4 |
+| 30203 | 42.2, 12.8 + 4.4 | 41.9, 10.8 + 3.3 |
+
+So a settled frame still takes gateways 330 to 370 ms, where it took 440 and the aim is 100. Heartbeats and their acknowledgements are about half of the packets at this rate.
+The first seven commits alone were level on one seed (38.8 dB both), and gave 22.7 / 31.5 at 40 frames a second on that machine.
+
 ## Where a holder's time goes
 
 At 100 frames a second, in cores, of 19.5 that the slowdowns allow:
