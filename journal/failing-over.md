@@ -28,3 +28,9 @@ After a kill, a few requests are refused: fifteen sketches reach a saturated fle
 A gateway that fails in a frame's last few tenths of a second still costs that frame. A stream has had its preview by then.
 
 My first run used cheaper views, and nothing failed: the frames had ended before the fault.
+
+## A black frame after a sudden slowdown
+
+`test_failover_at_peak.py` slows every holder sixty times just before its frames come. Sketches that were forecast at 15 ms then take up to 2.3 s on a quiet machine. On a full one, one had not come after 4 s, and its frame was black.
+That is the known breach of holders that slow down at admission, so the test allows for that failure alone. Giving the holders half a core from the start was no cure: a sketch still took 3.98 s.
+Why it takes far more than sixty times its forecast is not known.
