@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""What thirty users of one view cost and get, beside one user, with and without sharing. See docs/sharing.md."""
+"""What thirty users of one view cost and get, beside one user, with and without sharing."""
 
 from __future__ import annotations
 

@@ -249,7 +249,7 @@ Descriptors, threads and queues are flat. A member's disk has not levelled off b
 ## The audit of 0.3.0
 
 Again by someone who wrote none of the code, with new seeds. The load average ran from 1 to 80. The promises were those of
-[promises.md](../docs/promises.md), [storage.md](../docs/storage.md#promises), revocations, borrowing, blending and tiles.
+[promises.md](../docs/promises.md), [storage.md](../docs/operating/storage.md#promises), revocations, borrowing, blending and tiles.
 
 | what is new | how it was checked |
 |---|---|

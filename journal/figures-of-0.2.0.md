@@ -1,8 +1,8 @@
 # The figures of 0.2.0
 
 Qualities are PSNR against the all-level-0 picture, capped at 48 dB. The *headline* is the mean of the worst 5% of settled
-requests, where a refused or late one is 0 dB. Other figures stand with their parts: [the ray caster](../docs/ray-caster.md#speed),
-[the score](../docs/score.md), [partial images](../docs/partial-images.md), [repair and the catalog](../docs/storage.md#figures), and
+requests, where a refused or late one is 0 dB. Other figures stand with their parts: [the ray caster](../docs/internals/ray-caster.md#speed),
+[the score](../docs/internals/score.md), [partial images](../docs/internals/partial-images.md), [repair and the catalog](../docs/operating/storage.md#figures), and
 [real networks and the full size](../docs/separate-machines.md).
 
 ## Measured
@@ -41,7 +41,7 @@ Everything at level 3 would give `collaboratory` a headline of 12.7 and a median
 give 21.1 and 26.8. [The first version](../journal/first-version.md) had headlines of 30.8, 33.7 and 33.1 on such a machine, while it had other work, and
 a first picture after 1.8 s at the 95th percentile.
 
-[`dlvr bench`](../docs/checking.md#dlvr-bench) runs the same kind of load with its own traffic:
+[`dlvr bench`](../docs/internals/benchmarking.md#dlvr-bench) runs the same kind of load with its own traffic:
 
 ```sh
 dlvr up --dir big --holders 600 --gateways 6 --groups 6 --slowdown 12:120 --link-mbit 100 --gateway-mbit 1000 --rtt-ms 40 --faults

@@ -5,7 +5,7 @@ On 60 real holders with 1,728 blocks, 20 left three times, for three grace perio
 unreadable. The leavers came back with 246 MB, and were made to drop all but 84. Later nights left 48 and 35 blocks unreadable, and only got
 cheaper because the leavers were never filled again. With quick filling, a sixth of all copies would have moved every day.
 
-**The choice** is in [the manual](../docs/storage.md#part-time-holders). A block still has three homes, and no record of a block has changed.
+**The choice** is in [the manual](../docs/operating/storage.md#part-time-holders). A block still has three homes, and no record of a block has changed.
 It has four parts: a grace period that a holder earns, steady homes, putting returned copies on record again, and the owner's word.
 
 ## What each part gains

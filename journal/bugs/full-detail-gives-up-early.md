@@ -6,6 +6,6 @@
 
 **Cause.** A frame had [one finer pass](../scheduler.md), and ended with it.
 
-**Fix.** Such a frame [keeps asking until its time is up](../../docs/scheduling.md#passes).
+**Fix.** Such a frame [keeps asking until its time is up](../../docs/internals/scheduling.md#passes).
 
 **Tests.** `HolderFaults.AFullDetailFrameKeepsTryingUntilItsTimeIsUp`.

@@ -1,4 +1,4 @@
-"""Calls a node as another node would, following docs/formats.md."""
+"""Calls a node as another node would, following docs/internals/formats.md."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-// Every value in the catalog ends with a checksum of its key and its content. See docs/formats.md.
+// Every value in the catalog ends with a checksum of its key and its content. See docs/internals/formats.md.
 #pragma once
 
 #include <string>

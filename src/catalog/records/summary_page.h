@@ -1,5 +1,5 @@
 // A page of summaries, as the catalog stores it: their own bytes, or once the page is full a shorter code of them.
-// See docs/formats.md.
+// See docs/internals/formats.md.
 #pragma once
 
 #include <span>

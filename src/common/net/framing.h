@@ -1,4 +1,4 @@
-// The bytes inside a TLS connection, as docs/formats.md describes them. No I/O.
+// The bytes inside a TLS connection, as docs/internals/formats.md describes them. No I/O.
 #pragma once
 
 #include <algorithm>

@@ -64,7 +64,7 @@ struct NodeConfig {
     double scrub_period_s = 14 * 86400;    // How often a holder reads back all that it has.
     // How many holders have each coarse region whose finest level is 1, 2 and 3.
     std::string region_copies = "3,10,110";
-    std::string schedule = "default";  // See docs/scheduling.md.
+    std::string schedule = "default";  // See docs/internals/scheduling.md.
   } policy;
 
   // For tests. The scheduler never reads these.

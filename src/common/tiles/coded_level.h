@@ -1,4 +1,4 @@
-// A whole level as it is stored and sent: an index, and then its tiles' sections. See docs/tiles.md.
+// A whole level as it is stored and sent: an index, and then its tiles' sections. See docs/internals/tiles.md.
 #pragma once
 
 #include <span>

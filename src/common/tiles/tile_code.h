@@ -1,4 +1,4 @@
-// The lossless code of one tile: a predicted top section, and below it raw layers of two bits. See docs/tiles.md.
+// The lossless code of one tile: a predicted top section, then raw layers of two bits. See docs/internals/tiles.md.
 #pragma once
 
 #include <span>

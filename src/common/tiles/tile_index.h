@@ -1,4 +1,4 @@
-// The index at the front of a coded level: what its tiles hold, and where their sections lie. See docs/tiles.md.
+// The index of a coded level: what its tiles hold, and where their sections lie. See docs/internals/tiles.md.
 #pragma once
 
 #include <vector>

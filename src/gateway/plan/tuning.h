@@ -1,4 +1,4 @@
-// The numbers of the scheduler that are worth trying other values of. docs/scheduling.md explains the model that they
+// The scheduler's numbers that are worth experimenting with. docs/internals/scheduling.md explains the model that they
 // belong to, and journal/one-deadline.md what each gains. Any can be set in `policy.schedule`, as NAME:NUMBER.
 #pragma once
 

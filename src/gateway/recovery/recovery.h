@@ -11,7 +11,7 @@
 
 namespace dlvr {
 
-// Takes the catalog out of the state `recovering`: see docs/recovery.md. Each pass lists the holders that are up, and
+// Ends the catalog's state `recovering`: see docs/operating/recovery.md. Each pass lists the holders that are up, and
 // records what they have and the catalog lacks. A pass keeps no state outside the catalog, and is safe beside another.
 // Every gateway makes passes while no loss is known, since those are cheap, and only the director after one.
 class Recovery {

@@ -1,5 +1,5 @@
 // A gateway's frames, from request to ending. It does no I/O and reads no clock: events and the time come in, and its
-// host does what it asks. docs/scheduling.md has the diagram of a frame's states.
+// host does what it asks. docs/internals/scheduling.md has the diagram of a frame's states.
 #pragma once
 
 #include <deque>

@@ -1,4 +1,4 @@
-// The tables and flags of many packs in one file, so that a start need not open each. See docs/formats.md.
+// The tables and flags of many packs in one file, so that a start need not open each. See docs/internals/formats.md.
 #pragma once
 
 #include <memory>

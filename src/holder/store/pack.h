@@ -1,4 +1,4 @@
-// The format of a pack: one file with the blocks of one batch, or with one region. See docs/formats.md.
+// The format of a pack: one file with the blocks of one batch, or with one region. See docs/internals/formats.md.
 #pragma once
 
 #include <optional>

@@ -10,7 +10,7 @@
 namespace dlvr {
 
 // A receipt says that the catalog has recorded an upload to this holder. It tells a saved copy from what a refused
-// upload has left, and shows when the catalog has gone back. See docs/formats.md. Thread-safe.
+// upload has left, and shows when the catalog has gone back. See docs/internals/formats.md. Thread-safe.
 class Receipts {
  public:
   static constexpr std::string_view kSuffix = ".receipts";

@@ -1,4 +1,4 @@
-// A holder's disk: whole blocks and coarse regions. docs/formats.md describes the files.
+// A holder's disk: whole blocks and coarse regions. docs/internals/formats.md describes the files.
 #pragma once
 
 #include <atomic>

@@ -8,7 +8,7 @@
 
 namespace dlvr {
 
-// The figures of a run, which docs/checking.md defines.
+// The figures of a run, which docs/internals/benchmarking.md defines.
 Json figures_of(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts);
 
 // The waits for a picture during drags, in milliseconds.
