@@ -90,6 +90,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     delete:
       summary: Retire a gateway, until it is started again (admin rights)
+      description: The last one is a 409.
       parameters: [{$ref: "#/components/parameters/as_of"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -436,19 +437,6 @@ components:
       description: The `id` of the dataset's description. The call fails if another dataset has taken its name.
       schema: {type: string}
   requestBodies:
-    Corners:
-      type: object
-      required: [min, max]
-      properties: {min: {$ref: "#/components/schemas/Triple"}, max: {$ref: "#/components/schemas/Triple"}}
-    Surface:
-      type: [number, object]
-      required: [value]
-      additionalProperties: false
-      properties:
-        value: {type: number}
-        colour: {$ref: "#/components/schemas/Triple"}
-        opacity: {type: number, exclusiveMinimum: 0, maximum: 1, default: 1}
-        fill: {enum: [none, above, below], default: none}
     Request:
       required: true
       content: {application/json: {schema: {$ref: "#/components/schemas/Request"}, example: {dataset: nova}}}
@@ -466,12 +454,32 @@ components:
     Pair: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
     Triple: {type: array, items: {type: number}, minItems: 3, maxItems: 3}
     Scale: {enum: [linear, log, symlog]}
+    Corners:
+      type: object
+      required: [min, max]
+      properties: {min: {$ref: "#/components/schemas/Triple"}, max: {$ref: "#/components/schemas/Triple"}}
+    Surface:
+      type: [number, object]
+      required: [value]
+      additionalProperties: false
+      properties:
+        value: {type: number}
+        colour: {$ref: "#/components/schemas/Triple"}
+        opacity: {type: number, exclusiveMinimum: 0, maximum: 1, default: 1}
+        fill: {enum: [none, above, below], default: none}
     Notice:
       type: object
       required: [status, reason, message]
       properties:
         status: {enum: [refused, superseded]}
-        reason: {type: string}
+        reason:
+          type: string
+          description: >-
+            Among others. 400: bad_request, bad_dataset, bad_block, bad_seq, bad_http. 401: no_token, bad_token.
+            403: no_rights, bad_origin. 404: no_route, or from_memory if the gateway could not ask the catalog.
+            409: other_content, dataset_replaced, not_ready, not_recovered, outdated. 413: too_large.
+            429: too_many_frames, too_many_calls, too_many_bytes, too_many_blocks, too_many_streams,
+            too_many_connections, too_slow, gateway_full. 503: no_time, no_live_copy, recovering, unsettled, outcome_unknown.
         message: {type: string}
         retry_limit_ms: {type: integer}
         seq: {type: [integer, "null"], description: Only on a stream.}
