@@ -88,3 +88,4 @@ One page for each key design decision: the problem, the options with their numbe
 | | [ci](ci.md) | Where did CI's half hour go? |
 | | [real-machines](real-machines.md) | What did real networks and power cuts teach? |
 | | [hundred-holders](hundred-holders.md) | Do fewer rays hold on 100 machines with cold disks? |
+| | [six-hundred-holders](six-hundred-holders.md) | Is the target met at true size, on 600 machines? |
