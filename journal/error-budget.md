@@ -1,0 +1,99 @@
+# Sharing a margin of one level
+
+A pixel may be one 8-bit level from the reference. Three savings spend that margin: drawing in floats, reading fewer bits of each voxel, and rounding partial images.
+This page has the bound for each, and their sum. [rounding](rounding.md), [tiles](tiles.md) and [partial-images](partial-images.md) have the options that were tried.
+
+## Single or double precision
+
+The vector kernel works in floats. `src/image/rounding` decides for each block and level whether that is enough, and `exact_marcher.cpp` draws
+the other blocks ray by ray in doubles, at 20 to 80 times the cost. The gateway asks the same rule, so admission knows that cost.
+
+A float's sample is off through its position, by a *slip* of up to 10⁻⁷ of the scene's diagonal, and through the rounding of its
+voxels' differences. Where all points beside any opacity lie within a factor of two, values are measured from the middle of those, so an offset
+costs no digits. A block needs doubles if any row holds among its values. The limit is always a quarter of an 8-bit level.
+
+| cause | what is held to the limit | example |
+|---|---|---|
+| Range | Floats cannot do the arithmetic at all. | Values or points over 2·10³⁷; slopes, or points of a log scale, under 10⁻³⁰ |
+| Thin slopes | The colour, and the opacity along a whole ray, that one rounding of a value changes | A hard edge; a layer at 1000 ± 0.01, with another at 10 |
+| Density | The optical depth of a slip along the ray | An optical depth of over 5,000 across the scene, unless the eye is close to all that it sees |
+| Contrast | A sample's error between two neighbouring voxels, times the steepest slope that its step can reach | A clump 10¹⁰ times as dense as the fog around it |
+| Length | The rounding of a pixel's sums, at over 8,192 steps across the scene | Very flat cells |
+| No data | Any slip at its edge, unless the picture jumps there | A masked volume, cut a hair beside a plane of voxel centres |
+
+The slip counts for less where a hundredth of a pixel moves a sample further than it does, since the picture's definition then allows
+either side. So contrast and no data depend on the view:
+
+| the block's samples | when | slip that counts | no data |
+|---|---|---|---|
+| keep together | The steps of rays along an axis are within 500 slips of a plane of voxel centres, or a face or the eye is within 5 slips or 10⁻⁴ voxels. Or neighbouring rays are under 100 slips apart. | all | doubles within 5 slips, and otherwise checked |
+| are scattered, near the eye or an axis through it | Within some voxels of those, under perspective. Or anywhere, if the eye is within 5 slips of a plane of centres but not on it. | 1/256 | checked |
+| are scattered | Otherwise, as in most frames | none | floats, but checked for parallel rays that lean from the axes |
+
+The first row is a bound. The others, where 1/64 of the differences' rounding counts, rest on [measurement](rounding.md).
+Samples on a face or at an eye near a plane have no slip across it, since the kernel *pins* them to a place worked out in doubles.
+Exactly on a plane, both paths use the cell inside the face.
+
+A *checked* block is drawn in floats. Its few rays with a sample within two slips of an edge of the data (`doubts-inl.h`) are then drawn again in doubles.
+Parallel rays that keep their place along an axis need no check across it: where there is no data, the kernel keeps each on its own side of every plane.
+
+### Accuracy
+
+`render_test` holds every CPU target to within 0.3 of an 8-bit level of the plain renderer. Stopping rays at an alpha of
+0.9996 takes up to 0.1 of that, and the series for `exp` and `log` up to about as much.
+
+```sh
+scripts/build render_test && build/tests/render_test
+build/tests/render_test --gtest_filter='*Random*' --gtest_shuffle --gtest_repeat=100   # other random scenes
+```
+
+`RandomFramesTest` draws fields of every magnitude, with fills, labels and no data, from the tiles that a holder would read.
+
+It also draws odd views: from on, or down to 10⁻¹¹ voxels beside, faces, edges and corners, at opacities of up to 10¹². With other
+seeds about one in 40,000 of those fails. Its picture then hangs on the last bit of a position in double precision, which
+the two renderers [round differently](bugs/rays-a-hair-from-a-face.md).
+
+Two faithful renderers can differ by tens of levels at such a ray: one within about 10⁻⁹ voxels of a face or edge, or one in a plane of voxel centres
+whose neighbours differ by over 15 decades. Move the camera a little, or load a huge fill value with `--fill`.
+
+## The bits that tiles leave out
+
+With `k` bits left out, a voxel is off by at most `δ = 2^(k−24)` of itself. The dither makes these errors uniform, unbiased and independent, whatever the data.
+Between voxels of one sign, every interpolated value has the same bound. In a tile with both signs, it is `δ` times the largest magnitude.
+
+A pixel changes by the sum, over its steps, of the step's weight times the change in `g(v) = opacity(v) · (colour(v) − b)`, where `b` in 0..1 is what lies behind.
+Along any ray, the weights add up to at most the diagonal `D` over the unit length `u`, and the weights times the opacity to at most 1. So values of opacity `κ` can
+count for at most `W = 1 / (0.2 κ + 0.8 u / D)`. For each stretch between two points, with `K` the steepest slope of `g`, a tile keeps enough bits for both of these:
+
+| part of the error | at most | limit, in 8-bit levels |
+|---|---|---|
+| Noise, where `ℓ` is 1.2 voxel edges | a standard deviation of `δ K √(W ℓ / 3u)` | 0.03 |
+| Bias, at a corner where the slope changes by `J` | `δ J W / 4`, or `δ K W / 8` at a power of two | 0.15 |
+
+The noise raises that of partial images from 0.130 to 0.133. The bias is reached only by a ray that stays within `δ` of a corner for the
+whole diagonal, as in a plateau at the foot of a ramp. A stretch narrower than `2δ` forces more bits, so a sharp edge is read exactly. No data stays no data at every depth.
+`tile_chooser_test.cpp` holds pictures against the reference on signed data, sharp edges, plateaus and no data.
+
+Real errors are far below the bound, so a frame's pixels can differ by a rounding step with what a holder has in memory.
+
+## Partial images, and the sum
+
+A frame may be 1 level (of 255) from the reference. The ray caster has 0.3 of that, and all of a ray's partial images together
+have 0.7. Steps grow with the square root of a pixel's alpha, which keeps the summed error the same for any number of layers.
+Each partial image has its own dither, so the layers' errors are unbiased and independent, even where the layers are identical.
+
+`precision_test.cpp` searches all stacks of alphas and colours, and finds a standard deviation of at most 0.13. The error is a sum of
+independent uniform ones, so its tails are no heavier than a normal distribution's. **The margin is therefore kept with very high
+probability, not with certainty**, for one layer as for many:
+
+| if the ray caster is off by | the chance that a channel is off by 2, in the worst stack |
+|---|---|
+| 0.45: its whole share, and the worst bias of tiles | 1 in 10⁶ |
+| 0.3, its whole share | 1 in 10⁹ |
+| 0.1, as when it stops an opaque ray | 1 in 10¹³ |
+
+The worst packing error in any pixel of `partial_images_bench`'s frames was 0.60.
+
+With fewer rays, partial images have a pixel for each ray, and the gateway enlarges their blend (`ray_image.cpp`). The squares of
+the filter's weights sum to at most 1, so it never adds to packing's independent errors. Their magnitudes sum to at most 1.5625, so the ray
+caster's 0.3 can become 0.47, and 0.45 can become 0.70. That needs 16 neighbouring rays that are all off by the most, each with its weight's sign.
