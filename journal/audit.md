@@ -216,7 +216,7 @@ With seed 3203, 40 deletions and revocations held for all 23,575 requests. `narr
 | seen on 10 Mbit/s | who is wrong |
 |---|---|
 | Of 493 requests, two refusals and one frame were late, by 21 to 77 ms. All three were requests of 40 kB. | The product, since the clock runs at the client. The assumption that a request arrives without delay covers it. |
-| Eleven final frames had every block missing, in 9 to 32 kB, with `timeout`s that ended 283 to 617 ms before the limit. | The product. The docs describe the time kept for a PNG, but by the contract these frames' time had not run out. |
+| Eleven final frames had every block missing, in 9 to 32 kB, with `timeout`s that ended 283 to 617 ms before the limit. | The product. The docs describe the time kept for a PNG, but by the promise about timeouts these frames' time had not run out. |
 
 Pictures with missing blocks were 67% in `bare`, 38% in `overload`, and at most 23% elsewhere. The Python client reported `late`, in time, for 4 of 165
 requests while gateways failed. Still not checked under load: failover of `dlvr render` and the viewer, refusal of uploads without three groups, and
@@ -224,7 +224,7 @@ whether a refusal was needed or its `retry_limit_ms` would do.
 
 | change to a test or judge | verdict |
 |---|---|
-| `dlvr bench --gateways-may-fail` excuses a stalled gateway that comes back | It matches its manual, and order and pixels are still checked. But it is laxer than the contract, which sets apart only gateways that the test stopped: one missed probe excuses any gateway. `failover` lost 14 of 231 and 22 of 186 requests, so read that count beside the headline. |
+| `dlvr bench --gateways-may-fail` excuses a stalled gateway that comes back | It matches its manual, and order and pixels are still checked. But it is laxer than the headline's definition, which sets apart only gateways that the test stopped: one missed probe excuses any gateway. `failover` lost 14 of 231 and 22 of 186 requests, so read that count beside the headline. |
 | `choke` counts as an outage of every holder | Weaker than needed: it also stops checking that a `timeout`'s work reached its holder. Judged without that excuse, nine frames were flagged. Two had tasks that arrived after 1.1 s. Seven had `failure`s of holders whose sockets had been silent for at least 1.1 to 2.3 s, which the docs count as cut off. So nothing was hidden in this run. |
 | `failover` allows 0.3 of the limit to notice a stall | Sound. The client waits a fifth of the limit for a probe, and half as long between probes. The docs do not give that figure. `late` must still come in time. |
 | The best cuts, at a price that the frame moves | As strict as at `d9bbc23`: the same 200 markets, and the exact optimum. It shares `Toll` with the product, so it checks the search and not the price. |
@@ -249,7 +249,7 @@ Descriptors, threads and queues are flat. A member's disk has not levelled off b
 ## The audit of 0.3.0
 
 Again by someone who wrote none of the code, with new seeds. The load average ran from 1 to 80. The promises were those of
-[promises.md](../docs/promises.md), [storage.md](../docs/operating/storage.md#promises), revocations, borrowing, blending and tiles.
+[promises.md](../docs/promises.md), [storage.md](../docs/operating/storage.md), revocations, borrowing, blending and tiles.
 
 | what is new | how it was checked |
 |---|---|

@@ -1,7 +1,7 @@
 # Borrowing for close views
 
 The worst frames of 0.2.0 were close views: a few blocks fill the picture, so three holders draw it while the others idle.
-[docs/internals/borrowing.md](../docs/internals/borrowing.md) has the design that came of this. **Its comparison with copying ahead is thin**: see the end.
+[The manual](../docs/internals/caches.md#borrowing) has the design that came of this. **Its comparison with copying ahead is thin**: see the end.
 
 ## The roofline
 

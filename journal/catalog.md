@@ -13,7 +13,7 @@ and a 192-byte summary that never changes. Only the last option was built. The o
 | **pages of 128 blocks, homes apart from summaries** | 61,440 | One upload rewrites up to 26 kB. |
 
 A page's compare-and-swap settles racing uploads, and the watch carries only homes, a fifteenth of the bytes. Each page has its revision, so a gateway can
-merge pages from the watch and from reads in any order. That lets a cold one load the timestep that is asked for first. `docs/operating/storage.md` has the measured sizes and times.
+merge pages from the watch and from reads in any order. That lets a cold one load the timestep that is asked for first. `journal/figures-of-the-parts.md` has the measured sizes and times.
 
 ## Asking etcd twice
 
@@ -41,7 +41,7 @@ A second reading, against etcd's pages on recovery, maintenance and tuning, foun
 - A restore is meant to make a new cluster. Ours reused the default token, and so could keep the old cluster's id. A gateway noticed it only by seeing the revision
   fall, which it misses if it stalls meanwhile, and it would then have directed repair from a record of the lost future. The token now comes from the snapshot, and gateways check the id.
 - History counts against the quota, and every commit rewrites whole pages. At 100 commits a second of five pages each, ten minutes of history is 8 GB, by arithmetic. It is now kept for one to two minutes.
-- The default election time-out suits round trips up to 100 ms. `docs/operating/operating.md` now says how to raise it.
+- The default election time-out suits round trips up to 100 ms. `docs/operating/catalog.md` now says how to raise it.
 
 A third reading, for the lease, found that reads are not always linearizable. etcd's tracker has "Stale reads caused by process pausing" (20418): a leader that was
 paused and replaced can confirm a read with old acknowledgements, because retries reuse their request's id. `requestCurrentIndex` in 3.4.23 does that. We did not
@@ -86,7 +86,7 @@ them. I did not build it: real losses are terabytes.
 
 ## What repair costs frames
 
-The first measurement gave 48.0 dB with and without repair. That is the cap, so it showed nothing. With `desk`'s limit cut to 700 ms the headline can move (`docs/operating/storage.md` has the table).
+The first measurement gave 48.0 dB with and without repair. That is the cap, so it showed nothing. With `desk`'s limit cut to 700 ms the headline can move (`journal/figures-of-the-parts.md` has the table).
 One wiped holder changed it by −0.8, +2.0 and +2.5 dB: nothing that shows above the noise. But that repair takes a second or two of thirty. Wiping ten or eleven holders in turn cost 4.6, −1.4 and 7.3 dB.
 
 That is not all repair's doing. The same kills without the wipes cost 1.6 and −1.7 dB (seeds 1 and 2). And a wiped holder has no blocks to draw until it is refilled, so by the end a sixth of the fleet is mostly idle.

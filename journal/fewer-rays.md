@@ -18,7 +18,7 @@ We drew 215 views of `nova`, `web` and `jet` with seven grids, and held each aga
 | zoom, shells | 0.25 | 574 | 18 | 34 | 96 | 214 |
 
 So the loss follows the score's errors and the pitch in voxels. Thin layers lose it sooner, and show by an error that grows little from level 1 to level 2.
-[The model](../docs/internals/score.md#fewer-rays) was fitted to the first three rows below. A miss is predicted over true error, with 0.7 added to each.
+[The model](figures-of-the-parts.md#fewer-rays) was fitted to the first three rows below. A miss is predicted over true error, with 0.7 added to each.
 
 | volume, block, image | views | mean miss, dB | deviation | range |
 |---|---|---|---|---|

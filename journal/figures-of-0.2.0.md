@@ -1,8 +1,8 @@
 # The figures of 0.2.0
 
 Qualities are PSNR against the all-level-0 picture, capped at 48 dB. The *headline* is the mean of the worst 5% of settled
-requests, where a refused or late one is 0 dB. Other figures stand with their parts: [the ray caster](../docs/internals/ray-caster.md#speed),
-[the score](../docs/internals/score.md), [partial images](../docs/internals/partial-images.md), [repair and the catalog](../docs/operating/storage.md#figures), and
+requests, where a refused or late one is 0 dB. Other figures stand with their parts: [the ray caster](figures-of-the-parts.md#the-ray-caster),
+[the score](figures-of-the-parts.md#the-score), [partial images](figures-of-the-parts.md#partial-images), [repair and the catalog](figures-of-the-parts.md#repair-and-the-catalog), and
 [real networks and the full size](../docs/separate-machines.md).
 
 ## Measured

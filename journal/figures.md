@@ -32,7 +32,7 @@ Cutting in vectors would mend that, at the price of a second copy of the logic.
 
 ### Their score
 
-A block's hits come from its share of straddling cells, and the surface's shift from its probes. Each cell has the mean miss and the mean shortfall in dB, as `docs/internals/score.md` defines them
+A block's hits come from its share of straddling cells, and the surface's shift from its probes. Each cell has the mean miss and the mean shortfall in dB, as `journal/figures-of-the-parts.md` defines them
 (`score_bench --block 32 --image 256 --views 16 --psnr 27 --figure …`).
 
 | depth of a hit, telling shift, greatest error | nova 512, surface | web 256, surface | jet 256, solid | jet 256, glass |

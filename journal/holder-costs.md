@@ -13,7 +13,7 @@ profile of the whole machine under load found only half of the holders' time in 
 ## Wake-ups
 
 Turns grew from 20 to 50 ms, with one sleep each instead of two. Heartbeats went from 200 to 280 ms, and their sending is
-not charged to the injected slowdown, as the contract asks. Together with a faster ray caster, the fleet's measured speed
+not charged to the injected slowdown, as `--slowdown` is defined. Together with a faster ray caster, the fleet's measured speed
 rose from 2.7 to 4.4 billion units a second. Longer turns would delay urgent work.
 
 ## The cache

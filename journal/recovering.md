@@ -17,7 +17,7 @@ are down, put the images back, and start only the others: that is bit for bit a 
 | a gateway remembers nothing newer | It may come from the same image, or be wiped. This was 0.3.0's rule. |
 | every holder is listed | On 600 loaned machines, never. |
 | most holders are listed | Opens at once in the case above, if there are seven holders or more. |
-| holders hold a watermark of the catalog's revision | To be sound it must reach most holders before each upload is acknowledged, which the contract of three holders forbids. Sent lazily, it does not help in the case above. |
+| holders hold a watermark of the catalog's revision | To be sound it must reach most holders before each upload is acknowledged, which the promise that three holders suffice forbids. Sent lazily, it does not help in the case above. |
 | most holders are listed, and the rest have been away for the grace period | Chosen at first (`bd5faf8`), so that a large pool needs no operator. It only delays the case above: on nine holders a saved block got a 404 and then other bytes, under a status that said all was well. |
 | **the unlisted holders lie in under three groups, or the operator gives them up** | Chosen. Any one receipt shows a loss. It takes 50 to 90 ms on six holders. With 5% of 600 away, it takes the operator. |
 

@@ -43,6 +43,6 @@ upload that was never acknowledged, which a 503 always allowed.
 `test_catalog_chaos.py` damages one to five members in each round, while two loaders upload, a dataset is deleted, and a wiped holder is repaired. Clean-up runs twice a second, with no keeping time.
 With up to two damaged members every block must be there with no `dlvr recover`. Its first draft waited for the catalog to come back from three empty members, which Raft cannot do: the operator's step,
 to empty the other two, was missing from the test. The first long run stopped two rounds short of 200, in the test's own code: it had taken a
-gateway's second-old "up" for a wiped member's return, and found no file to damage. Rounds now start only once every member runs etcd, and that seed passes. `docs/operating/storage.md` has the results.
+gateway's second-old "up" for a wiped member's return, and found no file to damage. Rounds now start only once every member runs etcd, and that seed passes. `journal/figures-of-the-parts.md` has the results.
 
 With the check for gaps, or the comparison of members, switched off, the test written for it fails.

@@ -1,7 +1,7 @@
 # Placing and building coarse regions
 
 Regions are what lets an overview fit a gateway's link, so a frame waits for the slowest holder of any region it needs. The question
-was who gets which, and how soon after an ingest they exist. `docs/internals/regions.md` describes the result.
+was who gets which, and how soon after an ingest they exist. `docs/internals/caches.md` describes the result.
 
 ## Who gets which
 

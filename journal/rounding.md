@@ -2,7 +2,7 @@
 
 The vector kernel works in floats, and 0.2.0 patched that case by case: it measured values from a centre, gave sub-float slopes their own pieces, and redid
 single steps in doubles near thin slopes. Each patch had holes, and the centre made new bugs of its own. One rule (`src/image/rounding`) now says
-whether floats are enough for a block, and a plain marcher draws the others in doubles. `docs/internals/ray-caster.md` states the rule.
+whether floats are enough for a block, and a plain marcher draws the others in doubles. [error-budget](error-budget.md) states the rule.
 
 ## What was tried
 

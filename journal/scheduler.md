@@ -73,7 +73,7 @@ Near saturation, quality is very steep in effort: 15% more effort is 4 dB. Most 
 - That a backlog of 0.15 s would be a good target. A few long pieces on hot holders make that much by themselves. The price swung between e⁶ and e¹⁴ with the fleet 73% busy, and the headline was 30.
 - That a price could bound hedging, with no budget. Just after a start the price is zero. Real floors come back later than forecast, so every task looked overdue, and floors were drawn twice.
 - That telling holders the true deadline was the honest thing and cost nothing. It cost 5 dB: they then hand work back when it is too late to recover.
-- That choosing by expected error alone would end the cliff. On noise, level 3 is so bad that a picture with holes wins, on an idle cluster. The contract forbids that.
+- That choosing by expected error alone would end the cliff. On noise, level 3 is so bad that a picture with holes wins, on an idle cluster. The promises forbid that.
 - That a piece which had come back could be kept while its neighbour fell back to the floor's larger piece. Its siblings would be coarser than later blocks with no event to excuse them.
   So the cliff is still there when a piece has no picture at all, and the work goes into making that rare.
 - That the trial would see a costly transfer function by itself. A holder's first turn was then longer than the trial. It now draws a quarter turn of a long task first, and reports a surprise at once.

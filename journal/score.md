@@ -24,7 +24,7 @@ nothing, and every order tied. The budget is now halfway from level 3 to level 0
 ## Orders
 
 Mean dB short of the true order, over eight views (overview and zoom), seed 1, blocks of 32. For speed these add up the
-blocks' true errors, and draw no plans; docs/internals/score.md has drawn ones. Web and jet are 512³. The rows from the
+blocks' true errors, and draw no plans; journal/figures-of-the-parts.md has drawn ones. Web and jet are 512³. The rows from the
 third on each differ from the last row in one way.
 
 | order by | nova | web | jet | nova's opaque views |

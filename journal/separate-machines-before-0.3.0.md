@@ -59,7 +59,7 @@ what the gateway's probe measures, and finished frames then wait behind holders'
 | cold | `holder.cache_mb = 25`, which is a timestep's share of 3 GB among 120. The page cache is dropped every second, and the disk is capped, with no seek time. |
 | warm | `holder.cache_mb = 2500` and the page cache, after at least 10 s of other traffic. One or two holders' machines were gone for good in the rows "warm", in the falling link's, and in those of `7a3b5d9`. |
 
-Packets have 1,500 bytes, and all connections use TLS. The machines were set up [as the manual says](../docs/operating/operating.md#on-separate-machines), but without systemd.
+Packets have 1,500 bytes, and all connections use TLS. The machines were set up [as the manual says](../docs/operating/deploying.md#on-separate-machines), but without systemd.
 
 ```sh
 dlvr synth $access --dataset nova --shape 4096 --block 256 --threads 1 --part I/100     # 100 parts, spread over the machines

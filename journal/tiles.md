@@ -25,7 +25,7 @@ tile chooses its own number.
 
 The first sketch was a purely statistical rule: dither every voxel, and keep six deviations of the sum along a ray inside the margin. Working through it showed a hole. At a corner
 of the transfer function, such as the foot of a ramp, a mean-zero error in the value gives a *one-sided* error in opacity, and that adds up linearly. It is no rare case: simulations have
-density floors, and users put the first point on them. [The rule](../docs/internals/tiles.md#the-bound-on-precision) therefore bounds bias and noise apart. It wins bits back where the transfer
+density floors, and users put the first point on them. [The rule](error-budget.md#the-bits-that-tiles-leave-out) therefore bounds bias and noise apart. It wins bits back where the transfer
 function is opaque, since a ray cannot stay there for long.
 
 | option | mantissa bits for the steeper shells at 1024³ (by hand) | why not |
@@ -60,7 +60,7 @@ A second is 20 MB. So floats could not give every frame 33 dB, and tiles can, be
 
 ## What each step gains
 
-[The manual](../docs/internals/tiles.md#figures) has the three synthetic volumes. Tiles alone give 1 to 4.4 times at level 0, and nothing for fog. The code gives about 1.5 more, or 3 in smooth wind.
+[Another page](figures-of-the-parts.md#tiles) has the three synthetic volumes. Tiles alone give 1 to 4.4 times at level 0, and nothing for fog. The code gives about 1.5 more, or 3 in smooth wind.
 Layers give 2 to 2.6 more for fog and translucent layers, and only 1.1 to 1.2 for thin shells, which set the headline. The signed jet gains least, since every sign and exponent is in the top.
 
 Two public files, at level 0, as tiles / and code / and layers:

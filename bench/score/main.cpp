@@ -1,4 +1,4 @@
-// Holds the score against the truth: docs/internals/score.md explains the columns.
+// Holds the score against the truth: journal/figures-of-the-parts.md explains the columns.
 #include <CLI/CLI.hpp>
 #include <fmt/core.h>
 

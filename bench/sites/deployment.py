@@ -1,4 +1,4 @@
-"""Six sites, deployed by the steps of docs/operating/operating.md. This process is the users' machine, at a seventh."""
+"""Six sites, deployed by the steps of docs/operating/deploying.md. This process is the users' machine, at a seventh."""
 
 from __future__ import annotations
 

@@ -1,9 +1,9 @@
 # On a very slow fleet with no regions, one admitted frame in seven had holes
 
-**Found by** the lead developer, a model. **Open.**
+**Found by** a developer, a model. **Open.**
 
 **How it showed.** 150 holders slowed 30 to 300 times, with `region_copies=0,0,0`, were asked for twice what they could draw. Over half of the frames were refused, and 24 of the other 163 had holes, with no fault.
-At the brief's slowdowns, 12 to 120, none of 461 had any, up to three times the ordinary load.
+At the main benchmark's slowdowns, 12 to 120, none of 461 had any, up to three times the ordinary load.
 
 **Cause.** Floors took up to three times their forecast. Such holders spend 70% as much on messages as on drawing, and count at most 25%. The trials of frames that are then refused add to those messages.
 Too few floors are under way at once for the rule on [overdue floors](overload.md) to act.

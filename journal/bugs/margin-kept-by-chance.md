@@ -12,7 +12,7 @@ The gateway has that sum without the true values. Sending each layer's error alo
 
 **Why no other code replaced it.** A certain bound needs steps that shrink with alpha itself, pixel by pixel. Such a code was built and measured ([A code that checks its own error](../partial-images.md#a-code-that-checks-its-own-error)):
 it packs six times as slowly, and blends up to twice as slowly. Plain numbers of that precision take about 46 bits a pixel, against 3 to 32 now. Either would bring late or refused frames on narrow links every day,
-to remove one level of error in about one channel in 10¹³. The [tiles](../../docs/internals/tiles.md#the-bound-on-precision) leave out bits under a bound of chance too, so holders would also have to read every bit, which is about twice as much.
+to remove one level of error in about one channel in 10¹³. The [tiles](../error-budget.md#the-bits-that-tiles-leave-out) leave out bits under a bound of chance too, so holders would also have to read every bit, which is about twice as much.
 So certainty is possible, and was judged the worse bug. No other code was built since.
 
 **Test.** `CodecKnownIssue.APictureMadeToSuitTheDitherKeepsTheShare` is expected to fail.

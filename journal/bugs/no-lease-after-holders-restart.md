@@ -7,7 +7,7 @@ restarted and forgot it. `test_holders_that_restarted_cannot_vouch_for_a_gateway
 
 **No fix is safe.** Take a gateway that is stalled and has lost the catalog. In one run, all its holders restart. In another, images are taken of their disks, a gateway that it has never heard of
 revokes a token through them, and the images are put back. The stalled one then hears the very same from every node that it knows. It must not serve in the second run, since an old disk may never
-cause a wrong answer, and so it cannot in the first. The contract promises frames with two nodes lost, and here the catalog has lost three or more. So this is a [cost](../../docs/operating/revocations.md#what-this-costs).
+cause a wrong answer, and so it cannot in the first. Frames are promised with two nodes lost, and here the catalog has lost three or more. So this is a [cost](../../docs/operating/catalog.md#while-the-catalog-is-down).
 
 | option | why not |
 |---|---|

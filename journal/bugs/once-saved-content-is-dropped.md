@@ -1,6 +1,6 @@
 # A block that the catalog has forgotten is dropped 30 days after other bytes take its place
 
-**Found by** the storage developer, a model, by comparing the manual with the contract. A test even required it.
+**Found by** the storage developer, a model, by comparing the manual with the promises. A test even required it.
 
 **How it showed.** The record of a saved block went missing, other bytes were uploaded, and after `policy.set_aside_s` all three copies of the first were gone. No fault of the catalog may destroy voxels.
 

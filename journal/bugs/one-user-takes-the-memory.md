@@ -6,6 +6,6 @@
 
 **Cause.** Reads and frames had no bound. Uploads had one pool, first come first served.
 
-**Fix.** [A pool that is shared by user](../sharing-a-gateway.md#memory-for-blocks), and [a bound on partial images](../../docs/internals/delivery.md#memory).
+**Fix.** [A pool that is shared by user](../sharing-a-gateway.md#memory-for-blocks), and [a bound on partial images](../../docs/internals/delivery.md#limits).
 
 **Tests.** `test_sharing_a_gateway.py`: `test_readers_of_one_user_hold_bounded_bytes_and_all_get_their_block`, `test_dripping_uploads_keep_no_other_user_out`; `DeliveryTest.OneUsersLargeFramesHoldTheirPartsInTurnAndHoldUpNobodyElse`.

@@ -6,6 +6,6 @@
 
 **Cause.** A frame is one WebSocket message, and no other message may come between its fragments.
 
-**Not tried.** The contract fixes both the one message and the 200 ms, so only a stream that never sent over 125 kB at once on that link could keep both.
+**Not tried.** The API fixes both the one message and the 200 ms, so only a stream that never sent over 125 kB at once on that link could keep both.
 
 **Test.** `test_a_refusal_is_in_time_behind_a_picture`, an expected failure.

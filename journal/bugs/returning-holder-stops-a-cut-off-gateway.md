@@ -17,7 +17,7 @@ sign of life puts its roll call off by 10 s. So the session is ended once its ga
 | Spare a living gateway when a holder is dropped too | Its blocks have moved, and it cannot learn where to. |
 
 **Limits.** The session is spared only [until blocks may move to that holder](cut-off-gateway-serves-while-holders-are-filled.md). To serve on would give 503s for healthy blocks,
-which the contract forbids, while it has clients leave a gateway that is cut off. So that is a [cost](../../docs/operating/revocations.md#what-this-costs).
+which the promises forbid, while they have clients leave a gateway that is cut off. So that is a [cost](../../docs/internals/consistency.md#sessions).
 
 **Cost.** Two new fields, and a question to the witnesses every 2 s while such a list lasts. A revocation needs a majority of that shorter list.
 

@@ -1,6 +1,6 @@
 # A few slowed holders seemed up to a hundred times faster than they were, and got most of the blocks
 
-**Found by** the lead developer, a model, who was tracing why 0.3.0 loaded three times slower than 0.2.0 on slow cores, and was 10 dB worse there.
+**Found by** a developer, a model, who was tracing why 0.3.0 loaded three times slower than 0.2.0 on slow cores, and was 10 dB worse there.
 
 **How it showed.** 150 holders with `--slowdown 12:120` started at once on five cores. Nine of them took four fifths of a dataset, and one that is slowed 44 times took 322 MB where its
 peers took 10. Loading took 287 s against 0.2.0's 78. Its regions came minutes later, so the checker's frames were drawn without them.

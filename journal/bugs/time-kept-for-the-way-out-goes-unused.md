@@ -2,7 +2,7 @@
 
 **Found by** the audit's `figures` with seed 3107, a model's. **Fixed in part.**
 
-**How it shows.** In two of nine runs with such frames, at load averages over 100, a frame has `timeout`s that end early and leaves soon after. The judge is right: by the contract such a `timeout` excuses nothing.
+**How it shows.** In two of nine runs with such frames, at load averages over 100, a frame has `timeout`s that end early and leaves soon after. The judge is right: by the promise about timeouts such a `timeout` excuses nothing.
 
 | frame | its `timeout`s ended at | what it had kept time for |
 |---|---|---|

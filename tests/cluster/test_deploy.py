@@ -1,4 +1,4 @@
-"""The steps of docs/operating/operating.md, with a loopback address standing in for each machine."""
+"""The steps of docs/operating/deploying.md, with a loopback address standing in for each machine."""
 
 from __future__ import annotations
 

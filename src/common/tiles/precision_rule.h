@@ -1,4 +1,4 @@
-// How many of a voxel's low bits a transfer function cannot show. docs/internals/tiles.md derives the bound.
+// How many of a voxel's low bits a transfer function cannot show. journal/error-budget.md derives the bound.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // Lets equal requests share their pictures. It stands between a scheduler and its host, which passes rankings and PNGs
-// through it. It does no I/O and reads no clock. docs/internals/sharing.md has the rules.
+// through it. It does no I/O and reads no clock. See docs/internals/caches.md.
 #pragma once
 
 #include "gateway/sharing/audience.h"

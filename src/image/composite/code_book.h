@@ -1,4 +1,4 @@
-// The fixed Huffman codes of partial images. docs/internals/formats.md says where each is used.
+// The fixed Huffman codes of partial images. docs/internals/partial-images.md says where each is used.
 #pragma once
 
 #include <algorithm>

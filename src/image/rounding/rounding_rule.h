@@ -1,5 +1,5 @@
 // Decides which blocks of a view single precision can draw. Holders draw the others in double precision, and gateways
-// ask the same rule what that will cost. docs/internals/ray-caster.md derives it.
+// ask the same rule what that will cost. journal/error-budget.md derives it.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// How much a transfer function makes of a small error in a sample. docs/internals/ray-caster.md has the whole rule.
+// How much a transfer function makes of a small error in a sample. journal/error-budget.md has the whole rule.
 #pragma once
 
 #include <algorithm>

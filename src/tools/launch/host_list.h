@@ -1,4 +1,4 @@
-// The operator's list of machines. docs/operating/operating.md has its format.
+// The operator's list of machines. docs/operating/deploying.md has its format.
 #pragma once
 
 #include <filesystem>
