@@ -21,6 +21,7 @@ Examples use the demo's cluster, so that they can be pasted.
 
 They are grouped by cause, since a user cannot tell twenty ways of being refused apart, and the cure is the same for most.
 The guess was that many had gone with the frame path of 0.3.0. It was wrong: the tests that expect them to fail had been carried over to the new path.
+The 13 such cluster tests that were run again all still failed, so no issue was dropped. A few issues have no test, and were kept unchecked.
 
 ## The tests that hold the promises
 
