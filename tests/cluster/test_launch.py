@@ -143,6 +143,18 @@ def test_up_fails_if_a_members_port_is_taken(start_cluster: StartCluster) -> Non
     assert (done.returncode, "cat0 cannot listen" in done.stderr) == (1, True)
 
 
+def test_up_leaves_the_others_running_if_a_holder_cannot_start(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=4)
+    broken = cluster.node("h2")
+    cluster.down()
+    shutil.rmtree(broken.dir)
+    broken.dir.touch()
+    done = cluster.run("up", check=False)
+    assert done.returncode == 1
+    assert "Not a directory" in done.stderr and "without h2" in done.stderr
+    wait_for(lambda: "3 up" in cluster.run("status", check=False).stdout, "the other holders to serve")
+
+
 def test_up_goes_on_after_nodes_have_been_retired(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=5, gateways=2)
     retired, last = cluster.node("h1"), cluster.node("h4")

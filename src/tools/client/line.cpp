@@ -117,7 +117,7 @@ void Line::run(asio::awaitable<void> task, Time deadline) {
   try {
     if (!timed_out) std::rethrow_exception(*outcome);
   } catch (const boost::system::system_error& error) {
-    cause = error.code().message();
+    cause = error.code() == asio::ssl::error::stream_truncated ? "it closed the connection" : error.code().message();
     const long verdict = stream_.tls() ? SSL_get_verify_result(stream_.tls()->native_handle()) : X509_V_OK;
     if (const char* mistake = mistake_behind(error.code(), verdict)) {
       throw Fault(FaultKind::unavailable, kBadSetup, fmt::format("cannot use {}: {}", url_.authority, mistake));

@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 #include <sys/wait.h>
 
@@ -132,6 +133,10 @@ class Launch {
     write_private_text(folder_.founded_mark(), "");
     sync_folder(folder_.all_keys());
     sync_folder(folder_.configs());
+    if (!stopped_holders_.empty()) {
+      throw Fault(FaultKind::unavailable, "node_stopped",
+                  fmt::format("the cluster is running, but without {}", fmt::join(stopped_holders_, ", ")));
+    }
     return urls();
   }
 
@@ -189,12 +194,15 @@ class Launch {
     const auto ended = started_.extract(waitpid(-1, nullptr, WNOHANG));
     if (!ended) return;
     // A catalog member stops when the others remove it as damaged, and is replaced at its next start.
-    const bool is_member = std::ranges::find(nodes_, ended.mapped(), &NodeConfig::name)->role == Role::catalog;
-    if (is_member && !first_start_ && restarted_.insert(ended.mapped()).second) return start_nodes();
+    const Role role = std::ranges::find(nodes_, ended.mapped(), &NodeConfig::name)->role;
+    if (role == Role::catalog && !first_start_ && restarted_.insert(ended.mapped()).second) return start_nodes();
     const std::string log = read_text(folder_.log(ended.mapped()));
-    throw Fault(FaultKind::unavailable, "node_stopped",
-                fmt::format("{} stopped. Its log ends:\n{}", ended.mapped(),
-                            log.substr(log.size() - std::min(log.size(), kLogTailBytes))));
+    const std::string report = fmt::format("{} stopped. Its log ends:\n{}", ended.mapped(),
+                                           log.substr(log.size() - std::min(log.size(), kLogTailBytes)));
+    if (role != Role::holder || first_start_) throw Fault(FaultKind::unavailable, "node_stopped", report);
+    // One bad disk must not keep the other holders' data from being served, or recovered.
+    fmt::print(stderr, "dlvr: {}\n", report);
+    stopped_holders_.insert(ended.mapped());
   }
 
   // One that is slow does not keep the others from serving.
@@ -229,7 +237,7 @@ class Launch {
   int64_t holders_to_expect(const NodeConfig& gateway) const {
     std::set<std::string> names;
     for (const NodeConfig& node : nodes_) {
-      if (node.role == Role::holder) names.insert(node.name);
+      if (node.role == Role::holder && !stopped_holders_.contains(node.name)) names.insert(node.name);
     }
     const StatusAnswer answer = ask_status(gateway.gateway.http_listen, {"/v1/status", admin_token()}, kStatusTimeout);
     if (answer.status != 200) return std::ssize(names);
@@ -276,7 +284,7 @@ class Launch {
   PortPicker ports_;  // Keeps other clusters off the new ports until the nodes listen on them.
   std::vector<NodeConfig> nodes_;
   std::map<pid_t, std::string> started_;
-  std::set<std::string> restarted_;
+  std::set<std::string> restarted_, stopped_holders_;
 };
 
 }  // namespace
