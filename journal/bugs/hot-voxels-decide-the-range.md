@@ -11,6 +11,14 @@
 - **Cost.** A sample of each block is ranked, and a block with outliers is read once more. A gateway of 0.2.0 scores new blocks that span over nine decades less well.
 - **Test.** `histogram_test.cpp`: the tests with `WildVoxel` in their names, `ThinFeaturesKeepTheTopOfTheRange` and `CountsScatteredPeaksOnce`; `test_numbers.py`: `test_hot_voxels_do_not_decide_the_automatic_range`.
 - **Open.** Summaries of 0.2.0 lack those bytes, and only reading all their blocks again could add them (`WildVoxelsDoNotDecideThePercentilesOfOldSummaries`, an expected failure).
-  Beside voxels over 10⁹ times the rest, only the ends of the rest are known, so a skewed field can be dim
-  (`test_a_skewed_field_with_enormous_voxels_in_every_block_keeps_its_log_scale`, an expected failure). In white noise the probes see a narrower spread than the voxels have, so the range leaves off 2 to 8% at each end:
-  `test_the_automatic_range_of_noise_leaves_off_only_its_outermost_voxels` is an expected failure.
+  Outliers are not recorded in a block whose other voxels reach over 6·10⁵ knees.
+
+## Noise, and skewed fields beside enormous voxels
+
+| | how it showed | fix |
+|---|---|---|
+| Noise | Probes interpolate, so they see a narrower spread than the voxels have. The range left off 2 to 8% at each end, and not 0.05%. | The shares of straddling cells were counted on voxels, and give each side of a band's edge a least share. That needs no new byte, so it mends old summaries too. |
+| Voxels over 10⁹ times the rest | The rest lay in one band, and were spread evenly in it, so a field of six decades got a linear scale. | Such a block's knee is raised anyway, so it now stores their median. The larger half fill their decades alike. |
+
+Filling the decades alike between the two ends alone, with no median, is a guess that puts the test's field at the very threshold of a log scale.
+Exact histograms from the holders were not built: a first frame would wait for a whole timestep to be read, or else the automatic look would change when the count came in.

@@ -266,16 +266,16 @@ def test_hot_voxels_do_not_decide_the_automatic_range(client):
     assert client.resolve("hot")["transfer"]["range"] == pytest.approx([1, 2], abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="summaries sample the values between the voxels")
 def test_the_automatic_range_of_noise_leaves_off_only_its_outermost_voxels(client):
     values = np.random.default_rng(1).normal(10, 1, (64, 64, 64))
     client.upload("noise", values, progress=False)
     assert np.mean(values > client.resolve("noise")["transfer"]["range"][1]) < 0.001
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all the other voxels lie in one band")
 def test_a_skewed_field_with_enormous_voxels_in_every_block_keeps_its_log_scale(client):
     values = np.exp(np.indices((32, 32, 32))[0] ** 3 / 2000)
     values[5, 9, 2] = 1e30
     client.upload("skewed", values, progress=False)
-    assert client.resolve("skewed")["transfer"]["scale"] == "log"
+    transfer = client.resolve("skewed")["transfer"]
+    assert transfer["scale"] == "log"
+    assert transfer["range"] == pytest.approx([3, 3e6], rel=0.2)

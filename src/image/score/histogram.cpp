@@ -19,6 +19,29 @@ void sort_apart(std::vector<double>& edges) {
 // 0 stands for none.
 double lesser_positive(double a, double b) { return a > 0 && b > 0 ? std::min(a, b) : std::max({a, b, 0.0}); }
 
+struct Band {
+  double voxels, low, high;
+  float knee = 0;  // Its block's, if it is vast.
+};
+
+// All that is known of a vast band's voxels is their median magnitude. The larger half are taken to fill their decades
+// alike.
+std::vector<Band> parts_of(const Band& vast) {
+  const auto inside = [&](double value) { return std::clamp(value, vast.low, vast.high); };
+  const double reach = std::max(-vast.low, vast.high), knee = std::min<double>(vast.knee, reach);
+  if (!(knee > 0)) return {vast};
+  const double growth = std::pow(reach / knee, 1.0 / kBands);
+  std::vector<Band> parts;
+  double near = knee;
+  for (int n = 0; n < kBands; ++n, near *= growth) {
+    if (near < vast.high) parts.push_back({0, inside(near), inside(near * growth)});
+    if (-near > vast.low) parts.push_back({0, inside(-near * growth), inside(-near)});
+  }
+  for (Band& part : parts) part.voxels = vast.voxels / 2 / static_cast<double>(parts.size());
+  parts.push_back({parts.empty() ? vast.voxels : vast.voxels / 2, inside(-knee), inside(knee)});
+  return parts;
+}
+
 // The bands of some blocks give edges that are close together where values are common, at any magnitude.
 std::vector<double> choose_edges(std::span<const Summary> summaries) {
   struct Filled {
@@ -41,14 +64,35 @@ std::vector<double> choose_edges(std::span<const Summary> summaries) {
     const auto& [usual, summary] = filled[n * filled.size() / samples - 1];
     std::ranges::copy(band_edges(*summary), std::back_inserter(edges));
     edges.insert(edges.end(), {usual.low, usual.high});
+    if (!is_knee_raised(*summary)) continue;
+    for (const Band& part : parts_of({0, usual.low, usual.high, summary->knee})) edges.push_back(part.high);
   }
   sort_apart(edges);
   return edges;
 }
 
-struct Band {
-  double voxels, low, high;
-};
+// Probes sample between voxels, so they miss the extremes of rough data. But a cell that straddles an edge has a voxel
+// on either side, and that gives each side a least share: what scattered voxels would need, to reach so many cells.
+std::array<double, kBands> weights_of(const Summary& summary) {
+  constexpr double kVoxelsInCell = (kVoxelsPerCell + 1) * (kVoxelsPerCell + 1) * (kVoxelsPerCell + 1);
+  static const auto kLeastShares = [] {
+    std::array<double, 256> shares{};
+    std::ranges::transform(kLogByteValues, shares.begin(),
+                           [](double cells) { return -std::log1p(-std::min(cells, 0.97)) / kVoxelsInCell; });
+    return shares;
+  }();
+  const auto least_beyond = [&](int edge) { return kLeastShares[static_cast<uint8_t>(summary.straddling[0][edge])]; };
+  std::array<double, kBands> weights{};
+  // Where the probes met no data at all, the bands count alike.
+  std::ranges::transform(summary.share, weights.begin(), [](LogByte share) { return from_log_byte(share) + 1e-12; });
+  const double total = std::reduce(weights.begin(), weights.end());
+  double below = 0, above = 0;
+  for (int low = 0, high = kBands - 1; high > 0; ++low, --high) {
+    below += weights[low] = std::max(weights[low], total * least_beyond(low + 1) - below);
+    above += weights[high] = std::max(weights[high], total * least_beyond(high) - above);
+  }
+  return weights;
+}
 
 // A block's bands, cut at the ends of its usual range. Those beyond it get no more voxels than are there, the
 // outermost first: probes smear an outlier towards the rest.
@@ -56,22 +100,21 @@ void cut_into_bands(const Summary& summary, double voxels, std::vector<Band>& ba
   const auto [low, high, share_outside] = usual_range_of(summary);
   const auto edges = band_edges(summary);
   const auto is_outside = [&](int band) { return edges[band] > high || edges[band + 1] < low; };
-  // Where the probes met no data at all, the bands count alike.
-  const auto weight = [&](int band) { return from_log_byte(summary.share[band]) + 1e-12; };
+  const auto weights = weights_of(summary);
   double inside = 0, under = 0, over = 0;
   for (int band = 0; band < kBands; ++band) {
-    (!is_outside(band) ? inside : edges[band] < low ? under : over) += weight(band);
+    (!is_outside(band) ? inside : edges[band] < low ? under : over) += weights[band];
   }
   const double total = inside + under + over, share_far = std::min((under + over) / total, share_outside);
   bands.clear();
   for (int band = 0; band < kBands; ++band) {
     if (is_outside(band)) continue;
-    bands.push_back({voxels * (1 - share_outside) * weight(band) / inside, std::max(edges[band], low),
+    bands.push_back({voxels * (1 - share_outside) * weights[band] / inside, std::max(edges[band], low),
                      std::min(edges[band + 1], high)});
   }
   const auto fill_inwards = [&](int band, int step, double side) {
     for (double left = side > 0 ? share_far * side / (under + over) : 0; left > 0 && is_outside(band); band += step) {
-      const double share = std::min(left, weight(band) / total);
+      const double share = std::min(left, weights[band] / total);
       bands.push_back({voxels * share, edges[band], edges[band + 1]});
       left -= share;
     }
@@ -88,7 +131,7 @@ void cut_into_bands(const Summary& summary, double voxels, std::vector<Band>& ba
 
 // Spreads a band's voxels evenly. counts[n] is for the values above edges[n - 1], up to edges[n].
 void spread(const Band& band, const std::vector<double>& edges, std::vector<double>& counts) {
-  const auto [voxels, low, high] = band;
+  const auto [voxels, low, high, _] = band;
   size_t n = std::ranges::lower_bound(edges, low) - edges.begin();
   double left = voxels;
   for (double from = low; edges[n] < high; from = edges[n++]) {
@@ -111,7 +154,7 @@ void spread_like_the_rest(std::span<const Band> bands, const std::vector<double>
       growth[first] += band.voxels / others;
       growth[end] -= band.voxels / others;
     } else {
-      spread(band, edges, even);
+      for (const Band& part : parts_of(band)) spread(part, edges, even);
     }
   }
   std::partial_sum(growth.begin(), growth.end(), growth.begin());
@@ -144,7 +187,7 @@ ValueHistogram::ValueHistogram(const Geometry& geometry, std::span<const Summary
     const double knee = knee_of(summary);
     for (const Band& band : bands) {
       const bool is_vague = is_knee_raised(summary) && band.low < knee && band.high > -knee;
-      is_vague ? vague.push_back(band) : spread(band, edges_, shares_);
+      is_vague ? vague.push_back({band.voxels, band.low, band.high, summary.knee}) : spread(band, edges_, shares_);
     }
   }
   spread_like_the_rest(vague, edges_, shares_);

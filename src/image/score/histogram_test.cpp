@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <random>
 
 #include "image/score/test_volume.h"
 
@@ -35,6 +36,36 @@ TEST(ValueHistogram, FindsQuantilesOfSignedValues) { expect_true_quantiles(wave)
 
 TEST(ValueHistogram, FindsQuantilesOverManyDecades) {
   expect_true_quantiles([](int x, int y, int z) { return 1e-24f * std::exp(3 * wave(x, y, z)); });
+}
+
+TEST(ValueHistogram, FindsTheOuterPercentilesOfNoise) {
+  const IndexBox voxels{{}, {64, 64, 64}};
+  std::mt19937 random(1);
+  std::normal_distribution<float> normal;
+  std::vector<float> values(voxels.count());
+  for (const bool is_skewed : {false, true}) {
+    for (float& value : values) value = is_skewed ? std::exp(normal(random)) : normal(random);
+    const auto field = [&](int x, int y, int z) { return values[voxels.offset({x, y, z})]; };
+    for (const int block : {16, 64}) {
+      const Geometry geometry{voxels.high, block};
+      const ValueHistogram histogram(geometry, summarize_field(geometry, field));
+      const double low = histogram.quantile(0.0005), high = histogram.quantile(0.9995);
+      const double outside = std::ranges::count_if(values, [&](float value) { return value < low || value > high; });
+      EXPECT_NEAR(outside / values.size(), 0.001, 0.0007) << is_skewed << " " << block;
+    }
+  }
+}
+
+TEST(ValueHistogram, KeepsTheDecadesOfASkewedFieldBesideEnormousVoxels) {
+  const Geometry geometry{{32, 32, 32}, 32};
+  for (const float sign : {1.0f, -1.0f}) {
+    const auto field = [&](int x, int y, int z) {
+      return x == 5 && y == 9 && z == 2 ? 1e30f : sign * std::pow(10.0f, z / 4.0f);
+    };
+    const ValueHistogram histogram(geometry, summarize_field(geometry, field));
+    for (const double share : {0.5, 0.75, 0.999})
+      EXPECT_NEAR(std::log10(sign * histogram.quantile(sign > 0 ? share : 1 - share)), 7.75 * share, 0.3);
+  }
 }
 
 TEST(ValueHistogram, OneWildVoxelMovesTheRangeButNotThePercentiles) {

@@ -70,10 +70,14 @@ float choose_knee(const Voxels& voxels, const Summary& summary) {
   for (size_t n = 0; n < voxels.values.size(); n += voxels.values.size() / kSamples | 1) {
     if (std::isnormal(voxels.values[n])) sizes.push_back(std::abs(voxels.values[n]));
   }
-  const bool both_signs = summary.min < 0 && summary.max > 0;
-  const auto chosen = sizes.begin() + std::ssize(sizes) / (both_signs ? 2 : 16);
-  std::ranges::nth_element(sizes, chosen);
-  return *chosen;
+  const auto ranked = [&](int part) {
+    const auto chosen = sizes.begin() + std::ssize(sizes) / part;
+    std::ranges::nth_element(sizes, chosen);
+    return *chosen;
+  };
+  const float median = ranked(2), knee = summary.min < 0 && summary.max > 0 ? median : ranked(16);
+  // A knee that will be raised does not shape the bands, so it is free to tell more of the voxels in the lowest.
+  return std::max(knee, std::min(median, least_knee(summary)));
 }
 
 }  // namespace
