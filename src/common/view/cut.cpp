@@ -8,7 +8,7 @@ namespace {
 // Of a box's size. Faces that are nearer to each other were meant to coincide.
 constexpr double kSlack = 1e-10;
 
-// A ray that nears a plane more slowly runs along it. If it is also this near, it lies in it.
+// A ray that nears a plane more slowly runs along it, and a point that is this near lies in it.
 constexpr double kParallel = 1e-13, kInPlane = 1e-9;
 
 // How far a box's middle lies beyond a plane, and how far the box reaches from there towards it.
@@ -84,16 +84,19 @@ RayCutter::RayCutter(const Cut& cut, const Vec3& origin, const Vec3& scale, doub
 }
 
 std::array<RaySpan, 2> RayCutter::keep(const Vec3& start, const Vec3& direction, RaySpan whole) const {
+  const double first = whole.from;
   const Vec3* left_by = nullptr;
   const auto within = [&](const std::vector<Side>& sides, RaySpan span) {
     for (const Side& side : sides) {
       const double speed = dot(side.slope, direction), gap = side.offset - dot(side.slope, start), time = gap / speed;
+      const Vec3* const face = std::abs(gap - speed * first) > kInPlane ? &side.normal : nullptr;
       if (std::abs(speed) < kParallel) {
-        if (gap < -kInPlane) return RaySpan{};
+        const bool is_high_face = &sides == &box_ && std::ranges::max(side.normal) > 0;
+        if (gap < (is_high_face ? kInPlane : -kInPlane)) return RaySpan{};
       } else if (speed < 0 && time > span.from) {
-        span.from = time, span.entered_by = &side.normal;
+        span.from = time, span.entered_by = face;
       } else if (speed > 0 && time < span.to) {
-        span.to = time, left_by = &side.normal;
+        span.to = time, left_by = face;
       }
     }
     return span;

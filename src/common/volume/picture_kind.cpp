@@ -13,14 +13,21 @@ Cut outline_of(const Geometry& geometry, const View& view) {
   return outline;
 }
 
+Box with_slivers(const Box& box, const Vec3& spacing) {
+  const Vec3 margin = 2 * RayCutter::kSliver * spacing;
+  return {box.min - margin, box.max + margin};
+}
+
 PictureKind::PictureKind(const Geometry& geometry, const View& view)
     : drawn_(drawn_box(geometry, view)),
+      spacing_(geometry.spacing),
       cut_(view.cut),
       outline_(view.surfaces ? outline_of(geometry, view) : Cut()),
       surfaces_(view.surfaces) {}
 
 bool PictureKind::figure_shows(const Box& inside, double low, double high) const {
-  return !cut_.removes(inside) && (!surfaces_ || surfaces_->cross(low, high) || outline_.touches(inside));
+  return !cut_.removes(inside) &&
+         (!surfaces_ || surfaces_->cross(low, high) || outline_.touches(with_slivers(inside, spacing_)));
 }
 
 }  // namespace dlvr

@@ -33,11 +33,15 @@ class PictureKind {
   bool figure_shows(const Box& inside, double low, double high) const;
 
   Box drawn_;
+  Vec3 spacing_;
   Cut cut_, outline_;  // The second has the faces of `drawn_` too.
   std::optional<Surfaces> surfaces_;
 };
 
 // The view's cut, with the faces of drawn_box() as further planes.
 Cut outline_of(const Geometry& geometry, const View& view);
+
+// A face that lies a sliver in front of a box is drawn with that box. So all faces within this bear on it.
+Box with_slivers(const Box& box, const Vec3& spacing);
 
 }  // namespace dlvr

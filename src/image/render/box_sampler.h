@@ -49,7 +49,6 @@ class BoxSampler {
       bounds_.max[axis] = std::min<double>(box.high[axis], stage.clip ? stage.clip->max[axis] : box.high[axis]);
       first_centre_[axis] = box.brick_corner[axis] + step_ / 2;
       doubt_[axis] = 2 * Stage::kRounding * (std::abs(stage.eye[axis]) + farthest * stage.voxels_per_step[axis]);
-      if (stage.cutter) doubt_[axis] = std::max(doubt_[axis], kOnPlane);  // A cut's faces are placed less surely.
     }
   }
 

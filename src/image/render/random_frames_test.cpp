@@ -18,7 +18,7 @@ namespace {
 // Magnitudes span all floats. Fields are smooth, steep, labelled or masked, and views and functions lie on their edges.
 class RandomFrames {
  public:
-  explicit RandomFrames(uint64_t seed) : random_(seed) {}
+  RandomFrames(uint64_t seed, bool is_crowded) : random_(seed), is_crowded_(is_crowded) {}
 
   Geometry geometry() {
     Geometry geometry{{}, any_of({16, 16, 32, 64})};
@@ -142,9 +142,10 @@ class RandomFrames {
   // Half of them lie on a plane of some level's voxel centres, or just beside it.
   Vec3 point(const Geometry& geometry) {
     Vec3 point{};
-    const bool is_on_grid = one_in(2);
+    const bool is_on_grid = one_in(2) || is_crowded_;
     for (int axis = 0; axis < 3; ++axis) {
-      double voxels = between(0, geometry.shape[axis]);
+      const double size = geometry.shape[axis];
+      double voxels = is_crowded_ ? any_of({0.0, size / 2, std::min(size, 16.0), size}) : between(0, size);
       if (is_on_grid) voxels = std::round(2 * voxels) / 2 + (one_in(2) ? 0 : any_of({-1, 1}) * power(-7, -2));
       point[axis] = geometry.origin[axis] + voxels * geometry.spacing[axis];
     }
@@ -191,6 +192,7 @@ class RandomFrames {
   }
 
   std::mt19937_64 random_;
+  bool is_crowded_;
 };
 
 std::shared_ptr<const Brick> brick_from_tiles(const VoxelSource& volume, const TileChooser& chooser, Level level) {
@@ -255,6 +257,7 @@ class RandomFramesTest : public testing::TestWithParam<int64_t> {
 struct Kind {
   bool fewer_rays = false, cut = false, surfaces = false, colour_by = false;
   bool block_by_block = false;  // From whole bricks, in a scene each.
+  bool crowded = false;         // Cameras, cuts and the faces of boxes share a few planes.
 };
 
 // Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
@@ -263,7 +266,7 @@ void check_random_frames(const Kind& kind) {
   const uint64_t seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
   int64_t pixels = 0, unjudged = 0;
   for (int dataset = 0; dataset < 60; ++dataset) {
-    RandomFrames random(1000 * seed + dataset);
+    RandomFrames random(1000 * seed + dataset, kind.crowded);
     const Geometry geometry = random.geometry();
     const std::vector<float> values = random.values(geometry);
     const WholeVolume volume(geometry, values);
@@ -314,6 +317,15 @@ TEST(RandomSurfacesTest, EqualTheReferenceWithCutsAndColours) {
 
 TEST(RandomSurfacesTest, EqualTheReferenceWithCutsInManyScenes) {
   check_random_frames({.cut = true, .surfaces = true, .block_by_block = true});
+}
+
+TEST(RandomSurfacesTest, EqualTheReferenceWhereRaysStartOnFacesOrRunInThem) {
+  check_random_frames({.cut = true, .surfaces = true, .crowded = true});
+  check_random_frames({.cut = true, .surfaces = true, .block_by_block = true, .crowded = true});
+}
+
+TEST(RandomCutsTest, EqualTheReferenceWhereRaysStartOnFacesOrRunInThem) {
+  check_random_frames({.cut = true, .crowded = true});
 }
 
 INSTANTIATE_TEST_SUITE_P(Targets, RandomFramesTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/view/stripe.h"
+#include "common/volume/picture_kind.h"
 
 namespace dlvr {
 namespace {
@@ -70,7 +71,8 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
       centre_row((view.rays().height - 1) / 2.0),
       row_pitch(2 * axes.half_height / view.rays().height / (orthographic ? step_length : 1)),
       column_pitch(row_pitch * view.ray_aspect()),
-      cutter(cuts_into(view.cut, geometry, blocks) ? cutter_for(view.cut, geometry, blocks) : std::nullopt),
+      cutter(cuts_into(view.cut, geometry, blocks) ? cutter_for(outline_of(geometry, view), geometry, blocks)
+                                                   : std::nullopt),
       corner_(blocks.low),
       width_(view.rays().width),
       height_(view.rays().height) {
@@ -221,7 +223,7 @@ double Stage::widest_pitch_in(const Box& box) const {
 }
 
 // A ray that the vector kernel takes to lie in a face must lie in it here too, or no block would own it.
-StageRay Stage::ray_through(int column, int row) const {
+StageRay Stage::ray_through(int column, int row, double steps_on) const {
   const Vec3 aside = column_pitch * (column - centre_column) * axes.right + row_pitch * (centre_row - row) * axes.up;
   const Vec3 direction = orthographic ? axes.forward : 1 / std::sqrt(1 + dot(aside, aside)) * (axes.forward + aside);
   StageRay ray{};
@@ -230,16 +232,25 @@ StageRay Stage::ray_through(int column, int row) const {
     const double scale = voxels_per_step[axis];
     ray.direction[axis] = std::abs(direction[axis]) < kFlat ? 0 : direction[axis] * scale;
     ray.start[axis] = eye[axis] + (orthographic ? aside[axis] * scale : 0);
-    ray.start[axis] += skipped_steps * ray.direction[axis];
+    ray.start[axis] += steps_on * ray.direction[axis];
   }
   return std::isfinite(dot(ray.start, ray.direction)) ? ray : StageRay{{{-1, -1, -1}}, {}};
 }
 
 std::optional<RayCutter> cutter_for(const Cut& cut, const Geometry& geometry, const IndexBox& blocks) {
   if (cut.empty()) return std::nullopt;
-  const Box bounds = geometry.bounds_of(blocks);
+  const Box bounds = with_slivers(geometry.bounds_of(blocks), geometry.spacing);
   if (!cut.touches(bounds)) return std::nullopt;
-  return RayCutter(cut.touching(bounds), bounds.min, geometry.spacing, std::ranges::min(geometry.spacing));
+  // In voxels, a face that the cut shares with a block or the clip box has the same bits in both.
+  Cut near = cut.touching(bounds);
+  const Index3 corner = geometry.voxels_of(blocks).low;
+  for (CutPlane& plane : near.planes) plane.normal = unit(plane.normal);
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto move = [&](Vec3& point) { point[axis] = in_voxels(geometry, point, axis) - corner[axis]; };
+    for (CutPlane& plane : near.planes) move(plane.point), plane.normal[axis] *= geometry.spacing[axis];
+    if (near.box) move(near.box->min), move(near.box->max);
+  }
+  return RayCutter(near, {}, {{1, 1, 1}}, 1);
 }
 
 double Stage::longest_time() const {

@@ -23,7 +23,7 @@ struct StageRay {
   Vec3 at(double time) const { return start + time * direction; }
 };
 
-// For the rays on the stage of some blocks. Nothing unless the cut touches those.
+// For the rays on the stage of some blocks, with its normals in voxels too. Nothing unless the cut touches those.
 std::optional<RayCutter> cutter_for(const Cut& cut, const Geometry& geometry, const IndexBox& blocks);
 
 class Stage {
@@ -53,7 +53,9 @@ class Stage {
   // No ray leaves the scene later.
   double longest_time() const;
 
-  StageRay ray_through(int column, int row) const;
+  StageRay ray_through(int column, int row) const { return ray_through(column, row, skipped_steps); }
+  // Its time counts from so many steps after its true start.
+  StageRay ray_through(int column, int row, double steps_on) const;
 
   // What the cut leaves of a ray.
   std::array<RaySpan, 2> kept_of(const StageRay& ray) const {

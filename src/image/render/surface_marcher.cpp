@@ -13,6 +13,7 @@ constexpr int kHalvings = 3;        // Of a step, on the way to where it meets a
 constexpr int kGlossSquarings = 5;  // A highlight falls off with the 32nd power of a cosine.
 
 constexpr double kEffortBetweenPauses = 1e6;
+constexpr double kLatest = 0x1p52;  // Doubles can count no more steps.
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
 // Or `otherwise`, if `v` has no direction.
@@ -50,7 +51,6 @@ class SurfaceMarcher::Tracer {
         surfaces_(marcher.surfaces_.list),
         box_(box),
         sampler_(marcher.stage_, box),
-        latest_(2 * marcher.stage_.longest_time()),
         work_(work),
         may_go_on_(may_go_on) {}
 
@@ -61,7 +61,7 @@ class SurfaceMarcher::Tracer {
     const RaySpan inside = ray.span_in(sampler_.bounds());
     if (inside.empty()) return;
     for (const RaySpan& kept : ray.spans) {
-      const RaySpan span{std::max(inside.from, kept.from), std::min({inside.to, kept.to, latest_})};
+      const RaySpan span{std::max(inside.from, kept.from), std::min({inside.to, kept.to, kLatest})};
       if (span.empty()) continue;
       ++work_.crossings;
       work_.effort += kEffortPerSurfaceCrossing;
@@ -171,7 +171,7 @@ class SurfaceMarcher::Tracer {
     work_.effort += kEffortPerSurfaceHit;
   }
 
-  void add_face(const CutRay& ray, double time, const Vec3& normal, RayLight& light) const {
+  void add_face(const CutRay& ray, double time, Vec3 normal, RayLight& light) const {
     const Vec3 position = sampler_.onto_faces(ray.at(time));
     const double value = sampler_.value_at(position);
     double opacity = 0;
@@ -179,8 +179,9 @@ class SurfaceMarcher::Tracer {
     if (opacity == 0) return;
     const Rgb colour =
         box_.colouring ? box_.colouring->colour_at(sampler_, box_, position) : marcher_.faces_.colour_at(value);
+    for (int axis = 0; axis < 3; ++axis) normal[axis] *= marcher_.stage_.voxels_per_step[axis];
     // A face is for reading values off, so it is only lightly shaded.
-    const double facing = dot(normal, marcher_.to_lamp_) * (dot(normal, to_viewer(ray)) < 0 ? -1 : 1);
+    const double facing = dot(unit(normal), marcher_.to_lamp_) * (dot(normal, to_viewer(ray)) < 0 ? -1 : 1);
     const double shade = 1 - marcher_.surfaces_.lighting.diffuse * (1 - facing) / 3;
     light.add(shade * Vec3{colour}, opacity);
     work_.effort += kEffortPerSurfaceHit / 2;
@@ -195,7 +196,6 @@ class SurfaceMarcher::Tracer {
   std::span<const Surface> surfaces_;
   const BoxToDraw& box_;
   BoxSampler sampler_;
-  double latest_;  // Only a camera so far off that doubles cannot count its steps meets the scene later.
   Work& work_;
   const std::function<bool()>& may_go_on_;
 };
@@ -225,8 +225,8 @@ Work SurfaceMarcher::march(std::span<const BoxToDraw> boxes, const std::atomic<b
   rays.clear();
   for (int n = 0; n < std::ssize(stripe.quads) * kQuadPixels; ++n) {
     const auto [x, y] = pixel_of(stripe, n);
-    const StageRay ray = stage_.ray_through(x, y);
-    const RaySpan whole{-stage_.skipped_steps, kNever};
+    const StageRay ray = stage_.ray_through(x, y, 0);  // So all scenes agree on its times.
+    const RaySpan whole{0, kNever};
     rays.push_back({ray,
                     {{1 / ray.direction[0], 1 / ray.direction[1], 1 / ray.direction[2]}},
                     cutter_ ? cutter_->keep(ray.start, ray.direction, whole) : std::array{whole, RaySpan{}}});

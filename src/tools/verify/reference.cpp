@@ -125,7 +125,7 @@ double Reference::sample(const Ray& ray, double t, Level level) const {
     // a face of the volume or the clip box.
     const double doubt = kRounding * (std::abs(ray.start[axis]) + t + std::abs(geometry().origin[axis]));
     double place = point[axis] / edge - 0.5, below = std::floor(place);
-    if (std::abs(place - std::round(place)) <= (view_.cut.empty() ? std::min(doubt / edge, kOnPlane) : kOnPlane)) {
+    if (std::abs(place - std::round(place)) <= std::min(doubt / edge, kOnPlane)) {
       place = std::round(place);
       below = drawn_.max[axis] - geometry().origin[axis] - point[axis] <= doubt ? place - 1 : place;
     }

@@ -8,38 +8,45 @@
 namespace dlvr {
 namespace {
 
-// In steps of level 0. Faces that a ray meets within this of each other coincide.
-constexpr double kCoinciding = 1e-6;
-
-bool is_cut_away(const Cut& cut, const Vec3& point) {
-  const auto is_beyond = [&](const CutPlane& plane) { return dot(point - plane.point, plane.normal) > 0; };
-  const auto is_within = [&](int axis) {
-    return cut.box && cut.box->min[axis] <= point[axis] && point[axis] < cut.box->max[axis];
-  };
-  return std::ranges::any_of(cut.planes, is_beyond) || (is_within(0) && is_within(1) && is_within(2));
-}
+constexpr double kShortestStretch = 1e-6;  // In steps of level 0.
+// A point that is this many voxels from a plane is on it, and a ray that nears it by less in a step runs along it.
+constexpr double kOnFace = 1e-9, kLeastApproach = 1e-13;
 
 struct Meeting {
   double t;
-  std::optional<Vec3> normal;
+  std::optional<Vec3> normal;  // Towards the ray's start, unless that is on the plane.
 };
 
-// Where a ray meets any plane that may bound what is drawn, in order, from its start on.
-std::vector<Meeting> meetings_of(const Vec3& start, const Vec3& direction, const Cut& cut, const Box& drawn) {
-  std::vector<CutPlane> planes = cut.planes;
-  for (const Box& box : {drawn, cut.box.value_or(drawn)}) {
-    for (const Vec3& normal : {Vec3{{1, 0, 0}}, Vec3{{0, 1, 0}}, Vec3{{0, 0, 1}}})
-      planes.insert(planes.end(), {{box.min, normal}, {box.max, normal}});
-  }
-  std::vector<Meeting> meetings{{0, std::nullopt}};
-  for (const CutPlane& plane : planes) {
+// The part of a ray that lies behind some planes.
+struct Stretch {
+  void keep_behind(const CutPlane& plane, bool owns_plane = true) {
     const Vec3 normal = unit(plane.normal);
-    const double speed = dot(direction, normal), t = dot(plane.point - start, normal) / speed;
-    if (t > 0 && std::isfinite(t)) meetings.push_back({t, (speed > 0 ? -1 : 1) * normal});
+    const double speed = dot(direction, normal), depth = dot(plane.point - start, normal);
+    const double voxel = std::hypot(normal[0] * spacing[0], normal[1] * spacing[1], normal[2] * spacing[2]);
+    const bool starts_on_it = std::abs(depth) <= kOnFace * voxel;
+    if (std::abs(speed) * step < kLeastApproach * voxel) {
+      if (starts_on_it ? !owns_plane : depth < 0) leave.t = -HUGE_VAL;
+      return;
+    }
+    Meeting meeting{depth / speed};
+    if (!starts_on_it) meeting.normal = (speed > 0 ? -1 : 1) * normal;
+    if (speed < 0 && meeting.t > enter.t) enter = meeting;
+    if (speed > 0 && meeting.t < leave.t) leave = meeting;
   }
-  std::ranges::sort(meetings, {}, &Meeting::t);
-  return meetings;
-}
+
+  void keep_inside(const Box& box, bool owns_high_faces) {
+    for (const Vec3& axis : {Vec3{{1, 0, 0}}, Vec3{{0, 1, 0}}, Vec3{{0, 0, 1}}}) {
+      keep_behind({box.min, -1 * axis});
+      keep_behind({box.max, axis}, owns_high_faces);
+    }
+  }
+
+  bool counts() const { return leave.t - enter.t > kShortestStretch * step; }
+
+  Vec3 start, direction, spacing;
+  double step = std::ranges::min(spacing);
+  Meeting enter{0}, leave{HUGE_VAL};
+};
 
 Vec3 to_lamp(const View& view) {
   const Vec3& towards = view.surfaces.value().lighting.direction;
@@ -50,25 +57,23 @@ Vec3 to_lamp(const View& view) {
 }  // namespace
 
 std::vector<Crossing> Reference::after_cut(const Ray& ray, const std::vector<Crossing>& whole) const {
-  const double hair = kCoinciding * std::ranges::min(geometry().spacing);
-  const std::vector<Meeting> meetings = meetings_of(ray.start, ray.direction, view_.cut, drawn_);
-  std::vector<Crossing> kept;  // Of no block yet.
-  bool is_inside = false;
-  for (size_t n = 1; n < meetings.size(); ++n) {
-    const double from = meetings[n - 1].t, to = meetings[n].t, middle = (from + to) / 2;
-    if (to - from <= hair) continue;
-    const bool was_inside = is_inside;
-    is_inside = middle > whole.front().enter && middle < whole.back().leave &&
-                !is_cut_away(view_.cut, ray.start + middle * ray.direction);
-    if (is_inside && !was_inside) kept.push_back({.enter = from, .face = meetings[n - 1].normal});
-    if (is_inside) kept.back().leave = to;
+  Stretch drawn{ray.start, ray.direction, geometry().spacing};
+  for (const CutPlane& plane : view_.cut.planes) drawn.keep_behind(plane);
+  drawn.keep_inside(drawn_, true);  // A ray that this does not own has no crossings.
+  std::vector<Stretch> kept{drawn};
+  if (Stretch gap = drawn; view_.cut.box) {
+    gap.keep_inside(*view_.cut.box, false);
+    if (gap.counts()) {
+      kept[0].leave = gap.enter;
+      kept.emplace_back(drawn).enter = gap.leave;
+    }
   }
   std::vector<Crossing> found;
-  for (Crossing& part : kept) {
+  for (Stretch& part : kept) {
     for (const Crossing& block : whole) {
-      const double enter = std::max(part.enter, block.enter), leave = std::min(part.leave, block.leave);
-      if (enter < leave && leave > part.enter + hair)
-        found.push_back({block.block, enter, leave, std::exchange(part.face, {})});
+      const double enter = std::max(part.enter.t, block.enter), leave = std::min(part.leave.t, block.leave);
+      if (enter < leave && leave - part.enter.t > kShortestStretch * part.step)
+        found.push_back({block.block, enter, leave, std::exchange(part.enter.normal, {})});
     }
   }
   return found;
