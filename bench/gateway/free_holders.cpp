@@ -50,8 +50,12 @@ void add_stripe(int index, const PixelRect& rect, std::string& packed) {
   packed.append(reinterpret_cast<const char*>(&header), sizeof header).append(sample, sizeof header);
 }
 
+// In the frame's grid of rays.
 PixelRect rect_of(const Subject& subject, const Task& task) {
-  const Projection projection(subject.geometry, subject.view);
+  const View& view = subject.view;
+  const Projection projection(
+      subject.geometry,
+      {.width = view.rays().width, .height = view.rays().height, .camera = view.camera, .clip = view.clip});
   PixelRect rect;
   const int64_t stride = task.blocks.count() / 64 * 2 + 1;
   for (int64_t n = 0; n < task.blocks.count(); n += stride) {
