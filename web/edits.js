@@ -61,7 +61,7 @@ export const without = (settings, keys) =>
 /**
  * What to ask a gateway for, after the user has set the scale, the range or the count of layers.
  * @param {View} view @param {Settings} changes Those that are undefined are left to the gateway again.
- * @returns {Wish}
+ * @returns {PartialView}
  */
 export function restyled(view, changes) {
   const style = without({ ...view.own.style, ...changes }, []);

@@ -57,7 +57,7 @@ const linkedDataset = () => new URLSearchParams(location.hash.slice(1)).get("dat
 
 /**
  * What the page's URL asks for. The gateway checks it. Throws if it was damaged on its way.
- * @returns {Wish | undefined}
+ * @returns {PartialView | undefined}
  */
 export function linkedRequest() {
   const parts = new URLSearchParams(location.hash.slice(1));

@@ -91,9 +91,9 @@ export class Model extends EventTarget {
     return this.dataset ? undefined : this.#named(this.view?.dataset);
   }
 
-  /** @param {string | undefined} wanted */
-  #named(wanted) {
-    return this.datasets.find(({ name }) => name === wanted);
+  /** @param {string | undefined} asked */
+  #named(asked) {
+    return this.datasets.find(({ name }) => name === asked);
   }
 
   /** @param {string} gone The id of a dataset that was deleted. Lists on their way may still have it. */
@@ -134,9 +134,9 @@ export class Model extends EventTarget {
 
   /**
    * Shows a request in shorthand, with the gateway choosing whatever it leaves out.
-   * @param {() => Wish} wish Is called once the list of datasets is fresh.
+   * @param {() => PartialView} asked Is called once the list of datasets is fresh.
    */
-  async open(wish) {
+  async open(asked) {
     this.choices = [];
     this.#lastChoice = Promise.resolve();
     const merge = (/** @type {View} */ view, /** @type {string[]} */ newer) => {
@@ -147,12 +147,12 @@ export class Model extends EventTarget {
         (this.#sharesGrid(view.dataset) && /^(camera|clip|cut|slice)/.test(setting));
       return withSettings(view, this.view ?? view, newer.filter(carriesOver));
     };
-    await this.#choose(wish, merge, Boolean(this.view));
+    await this.#choose(asked, merge, Boolean(this.view));
   }
 
   /** @param {string} dataset */
   openDataset(dataset) {
-    return this.open(() => this.#wishFor(dataset));
+    return this.open(() => this.#viewFor(dataset));
   }
 
   /** @param {boolean} keepsColours Otherwise only those edits stay that do not depend on the values. */
@@ -162,16 +162,16 @@ export class Model extends EventTarget {
     const layers = Array.isArray(own.style.layers) ? ["layers"] : [];
     const style = without(own.style, keepsColours ? [] : ["scale", "range", "linear_width", "unit_length", ...layers]);
     return this.open(() => {
-      const wish = this.#described || !keepsColours ? this.#wishFor(dataset) : { ...this.view, dataset_id: undefined };
-      return { ...wish, transfer: keepsColours ? transfer : style, own: { ...wish.own, style } };
+      const asked = this.#described || !keepsColours ? this.#viewFor(dataset) : { ...this.view, dataset_id: undefined };
+      return { ...asked, transfer: keepsColours ? transfer : style, own: { ...asked.own, style } };
     });
   }
 
   /**
    * The dataset as it was left, or else as the gateway chooses. On the same grid, only the colours are its own.
-   * @param {string} dataset @returns {Wish}
+   * @param {string} dataset @returns {PartialView}
    */
-  #wishFor(dataset) {
+  #viewFor(dataset) {
     const [view, from, to] = [this.view, this.#described, this.#named(dataset)];
     const last = to && this.#lastViews.get(to.id);
     if (view && from && to && this.#sharesGrid(dataset)) {
@@ -212,12 +212,12 @@ export class Model extends EventTarget {
   /**
    * Has the gateway choose one part of the view anew.
    * @param {"camera" | "transfer" | "colour_by"} part
-   * @param {(view: View) => Wish} wish Is called once the earlier choices have been made.
+   * @param {(view: View) => PartialView} asked Is called once the earlier choices have been made.
    */
-  #rechoose(part, wish) {
+  #rechoose(part, asked) {
     const latest = () => /** @type {View} */ (this.view);
     return this.#choose(
-      () => wish(latest()),
+      () => asked(latest()),
       (chosen, newer) => {
         const own = { ...latest().own, style: chosen.own.style };
         const edits = newer.filter((setting) => setting !== "own");
@@ -267,10 +267,10 @@ export class Model extends EventTarget {
 
   /**
    * Has a gateway complete a request, after those that were made before it, and shows the result.
-   * @param {() => Wish} wish
+   * @param {() => PartialView} asked
    * @param {(chosen: View, newer: string[]) => View} merge
    */
-  #choose(wish, merge, needsCatalog = false) {
+  #choose(asked, merge, needsCatalog = false) {
     const limitMs = this.view?.limit_ms ?? DEFAULT_LIMIT_MS;
     const choice = { madeAt: performance.now(), limitMs, newer: new Set() };
     this.choices.push(choice);
@@ -280,7 +280,7 @@ export class Model extends EventTarget {
       /** @type {View | undefined} */
       let chosen;
       try {
-        while (!chosen && this.choices.includes(choice)) chosen = await this.#resolve(wish, limitMs, needsCatalog);
+        while (!chosen && this.choices.includes(choice)) chosen = await this.#resolve(asked, limitMs, needsCatalog);
         if (!chosen || !this.choices.includes(choice)) return;
         const view = merge(chosen, [...choice.newer]);
         this.choices.shift();
@@ -301,14 +301,14 @@ export class Model extends EventTarget {
 
   /**
    * Gives nothing, after a pause, if no gateway answers or the dataset was not listed yet.
-   * @param {() => Wish} wish @param {number} limitMs @param {boolean} needsCatalog
+   * @param {() => PartialView} asked @param {number} limitMs @param {boolean} needsCatalog
    * @returns {Promise<View | undefined>}
    */
-  async #resolve(wish, limitMs, needsCatalog) {
+  async #resolve(asked, limitMs, needsCatalog) {
     try {
       const silenceMs = patienceFor(limitMs);
       if (needsCatalog) await this.loadCatalog({ silenceMs });
-      const { slice, own = { style: {} }, dataset_id: stated, ...request } = wish();
+      const { slice, own = { style: {} }, dataset_id: stated, ...request } = asked();
       // The id is taken first, so that colours are never older than it. A link's name may have been changed by hand.
       const id = stated && !this.datasets.some(({ id }) => id === stated) ? stated : this.#named(request.dataset)?.id;
       const answer = await this.#gateways.call("/v1/resolve", { body: request, silenceMs });
@@ -354,16 +354,16 @@ export class Model extends EventTarget {
     if (linear_width) query.set("linear_width", String(linear_width));
     const path = `${timestepPath(view)}/histogram?${query}`;
     const data = this.#dataOf(view);
-    const wanted = `${data} ${path}`;
-    if (wanted === this.#wantedAxes[which]) return;
-    this.#wantedAxes[which] = wanted;
+    const asked = `${data} ${path}`;
+    if (asked === this.#wantedAxes[which]) return;
+    this.#wantedAxes[which] = asked;
     const histogram = await this.#gateways.call(path).catch((error) => {
-      if (wanted !== this.#wantedAxes[which]) return;
+      if (asked !== this.#wantedAxes[which]) return;
       this.#wantedAxes[which] = "";
       if (view.slice) this.report(error);
       else console.warn("no histogram", error); // The frame fails for the same cause, and that is reported.
     });
-    if (wanted !== this.#wantedAxes[which]) return;
+    if (asked !== this.#wantedAxes[which]) return;
     this[which] = new Axis(histogram);
     if (which === "axis") this.#axisData = data;
     this.dispatchEvent(new Event("axis"));

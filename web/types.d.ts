@@ -61,7 +61,7 @@ interface Own {
 }
 
 /** A view of which a gateway is to choose the rest. */
-type Wish = Partial<Omit<View, "transfer">> & { transfer?: Record<string, any> };
+type PartialView = Partial<Omit<View, "transfer">> & { transfer?: Record<string, any> };
 
 /** With a size, and without `dataset_id`, `own` and `slice`, it is a request. */
 interface View {

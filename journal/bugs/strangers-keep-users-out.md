@@ -5,6 +5,6 @@ which behind a proxy is every user. Four addresses filled the whole gateway.
 
 **Cause.** At either limit the newest connection was turned away.
 
-**Fix.** The oldest connection that has shown no token gives way (`gateway/api/strangers.h`). It costs nothing.
+**Fix.** The oldest connection that has shown no token gives way (`gateway/api/anonymous_connections.h`). It costs nothing.
 
 **Tests.** `strangers_test.cpp`, and `test_bad_calls.py::test_idle_connections_without_a_token_keep_no_user_out`.

@@ -85,7 +85,7 @@ bool is_seated_here(const NodeConfig& config, const ServingMember& quorum) {
 
 struct Start {
   std::string founding_token;
-  bool needs_aftercare = false;
+  bool needs_post_start = false;
   std::filesystem::path cold_keys;
 };
 
@@ -106,7 +106,7 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
       if (is_cold) note_cold_start(config);
       const std::filesystem::path cold_keys = has_unmarked_cold_start(config) ? make_cold_keys(config) : "";
       if (etcd_runs_on_disk(config, quorum, cold_keys))
-        return {.needs_aftercare = !quorum || !cold_keys.empty(), .cold_keys = cold_keys};
+        return {.needs_post_start = !quorum || !cold_keys.empty(), .cold_keys = cold_keys};
       spdlog::error("etcd does not run on this member's disk");
       disk = {MemberDisk::damaged};
       continue;
@@ -125,14 +125,14 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
 
 }  // namespace
 
-void run_catalog_member(const NodeConfig& config, CommandLine aftercare) {
+void run_catalog_member(const NodeConfig& config, CommandLine post_start) {
   become_node(config);
   setenv("GOMAXPROCS", "4", 0);  // More threads only add wake-ups at the catalog's rate of writes.
   const Start start = make_disk_fit_to_vote(config);
   note_certificate(config);
-  std::optional<Child> carer;  // It lasts through the exec, and no longer than etcd.
-  aftercare.push_back(start.cold_keys);
-  if (start.needs_aftercare) carer.emplace(aftercare);
+  std::optional<Child> post_start_process;  // It lasts through the exec, and no longer than etcd.
+  post_start.push_back(start.cold_keys);
+  if (start.needs_post_start) post_start_process.emplace(post_start);
   spdlog::info("starting etcd");
   replace_process(
       etcd_command(config, etcd_dir(config), configured_members(config), start.founding_token, start.cold_keys));

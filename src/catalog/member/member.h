@@ -7,8 +7,8 @@
 namespace dlvr {
 
 // Makes sure that the member's disk is fit to vote with (catalog/member/start_rule.h), and then becomes etcd.
-// `aftercare` is the command that runs care_for_started_member(), but for its last argument: the cold keys.
-[[noreturn]] void run_catalog_member(const NodeConfig& config, CommandLine aftercare);
+// `post_start` is the command that runs run_post_start(), but for its last argument: the cold keys.
+[[noreturn]] void run_catalog_member(const NodeConfig& config, CommandLine post_start);
 
 // Takes the operator's word that a copied disk has all that the member had when it last ran.
 void trust_catalog_disk(const NodeConfig& config);

@@ -27,30 +27,30 @@ std::vector<std::string> parts_of(const std::string& name) {
 }
 
 // Of two different numbers that follow the same text.
-Kinship kinship_of_numbers(const std::string& text, const std::string& a, const std::string& b) {
+FieldMatch field_match_of_numbers(const std::string& text, const std::string& a, const std::string& b) {
   const auto is_letter = [](unsigned char letter) { return std::isalpha(letter) != 0 || letter > 127; };
   const auto is_padded = [](const std::string& number) { return number.size() > 1 && number[0] == '0'; };
   const auto last = std::find_if(text.rbegin(), text.rend(), is_letter);
   const std::string word(std::find_if_not(last, text.rend(), is_letter).base(), last.base());
   if (text.empty() || text == "." || std::ranges::count(kWordsOfTime, boost::to_lower_copy(word)) > 0 || is_padded(a) ||
       is_padded(b) || std::min(a.size(), b.size()) > 2) {
-    return Kinship::counted;
+    return FieldMatch::counted;
   }
-  if (is_letter(text.back())) return Kinship::other;
-  return std::max(a.size(), b.size()) > 1 ? Kinship::counted : Kinship::unclear;
+  if (is_letter(text.back())) return FieldMatch::other;
+  return std::max(a.size(), b.size()) > 1 ? FieldMatch::counted : FieldMatch::unclear;
 }
 
 }  // namespace
 
-Kinship kinship_of(const std::string& a, const std::string& b) {
-  if (a.empty() || b.empty()) return Kinship::same;
+FieldMatch field_match_of(const std::string& a, const std::string& b) {
+  if (a.empty() || b.empty()) return FieldMatch::same;
   const std::vector<std::string> ours = parts_of(a), theirs = parts_of(b);
-  if (ours.size() != theirs.size()) return Kinship::other;
-  Kinship furthest = Kinship::same;
+  if (ours.size() != theirs.size()) return FieldMatch::other;
+  FieldMatch furthest = FieldMatch::same;
   for (size_t n = 0; n < ours.size(); ++n) {
     if (ours[n] == theirs[n]) continue;
-    if (n % 2 == 0) return Kinship::other;
-    furthest = std::max(furthest, kinship_of_numbers(ours[n - 1], ours[n], theirs[n]));
+    if (n % 2 == 0) return FieldMatch::other;
+    furthest = std::max(furthest, field_match_of_numbers(ours[n - 1], ours[n], theirs[n]));
   }
   return furthest;
 }

@@ -20,12 +20,12 @@ struct Conversion {
 };
 
 // Whether two arrays' names are of one field. Numbers in them may count timesteps, or components and species.
-enum class Kinship {
+enum class FieldMatch {
   same,     // Or one is empty.
   counted,  // rho_0001 and rho_0002, rho_9 and rho_10, or step1 and step2.
   unclear,  // rho_1 and rho_2, which are like B_1 and B_2.
   other,    // rho and p, B1 and B2, or Ni56 and Ni58.
 };
-Kinship kinship_of(const std::string& a, const std::string& b);
+FieldMatch field_match_of(const std::string& a, const std::string& b);
 
 }  // namespace dlvr

@@ -6,7 +6,7 @@
 
 namespace dlvr {
 
-Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::string name, Appendix appendix,
+Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::string name, AppendRequest request,
                                                         Permit permit) {
   co_await context.catalog.catch_up();
   const DatasetId id = context.known_dataset(name, 0)->id;
@@ -25,7 +25,7 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
     const DatasetPtr dataset = current(directory);
     const uint32_t before = dataset->description.timesteps;
     DatasetEntry grown = *dataset;
-    first = appendix.add_to(grown.description);
+    first = request.add_to(grown.description);
     if (grown.description.timesteps == before && grown.description.conversion == dataset->description.conversion)
       return;
     permit.require();

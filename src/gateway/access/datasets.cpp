@@ -6,7 +6,7 @@
 #include "catalog/records/keys.h"
 #include "catalog/records/ready_marks.h"
 #include "common/base/secret.h"
-#include "common/protocol/appendix.h"
+#include "common/protocol/append_request.h"
 #include "gateway/access/timely_edit.h"
 
 namespace dlvr {

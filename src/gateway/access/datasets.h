@@ -1,4 +1,4 @@
-// Creating, describing and deleting datasets. See Keeper for the calls.
+// Creating, describing and deleting datasets. See DataService for the calls.
 #pragma once
 
 #include "gateway/access/permit.h"

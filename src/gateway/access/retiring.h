@@ -1,4 +1,4 @@
-// Draining and revoking holders, and retiring gateways. See Keeper for the calls.
+// Draining and revoking holders, and retiring gateways. See DataService for the calls.
 #pragma once
 
 #include "gateway/access/permit.h"

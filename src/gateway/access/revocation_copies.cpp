@@ -75,14 +75,14 @@ Async<> RevocationCopies::spread() {
 
 bool RevocationCopies::are_kept() const {
   const Witnesses present = session_.present_holders();
-  std::set<HolderId> keepers;
+  std::set<HolderId> acknowledged;
   std::set<int> groups;
   for (const auto& [id, told] : told_) {
     if (!present.contains(id) || told->kept < in_order_.size() || !context_.node.fleet().is_live(id)) continue;
-    keepers.insert(id);
+    acknowledged.insert(id);
     groups.insert(context_.roster.find(id)->group);
   }
-  return is_majority_of(present, keepers) && groups.size() >= kCopies;
+  return is_majority_of(present, acknowledged) && groups.size() >= kCopies;
 }
 
 // A name is no secret, so only a gateway's signature proves it. One of another authority proves nothing.

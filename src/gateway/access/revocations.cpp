@@ -165,10 +165,10 @@ void Revocations::spread() {
   struct Post {
     std::string key;
     std::vector<Witnesses> lists;
-    std::set<HolderId> keepers;
+    std::set<HolderId> acknowledged;
   };
   const auto settle_if_kept = [this](const Post& post) {
-    const auto is_majority = [&](const Witnesses& list) { return is_majority_of(list, post.keepers); };
+    const auto is_majority = [&](const Witnesses& list) { return is_majority_of(list, post.acknowledged); };
     const auto pending = pending_.find(post.key);
     if (pending == pending_.end() || pending->second.has_been_kept) return;
     if (Clock::now() < pending->second.since + kLeasesRunOut || !std::ranges::all_of(post.lists, is_majority)) return;
@@ -191,7 +191,7 @@ void Revocations::spread() {
     const double needed_s = to_seconds(Clock::now() - began + kLeasesRunOut);
     for (int n = 0; n < std::min<int64_t>(answer.each_kept_for_s_size(), std::ssize(*posts)); ++n) {
       if (!(answer.each_kept_for_s(n) > needed_s)) continue;
-      (*posts)[n].keepers.insert(holder);
+      (*posts)[n].acknowledged.insert(holder);
       settle_if_kept((*posts)[n]);
     }
   };

@@ -51,7 +51,7 @@ void end_sessions(const Directory& directory, Txn& txn, Test is_doubtful) {
 Session::Session(Context& context, CatalogMemory& memory)
     : context_(context),
       memory_(memory),
-      place_(context.node),
+      identity_(context.node),
       admin_hash_(admin_token_hash(context.node.config())),
       id_(new_id()) {
   context.catalog.on_edition([this] { follow_directory(); });
@@ -162,7 +162,7 @@ Witnesses Session::fillable_holders() const {
 bool Session::is_roll_call_due() const { return has_begun() && roll_call_.is_due(Clock::now()); }
 
 bool Session::is_from_this_place(const record::Session& session) const {
-  return place_.has_had(session) && session.catalog() == catalog_id_;
+  return identity_.has_had(session) && session.catalog() == catalog_id_;
 }
 
 bool Session::is_as_wanted() const {
@@ -191,7 +191,7 @@ void Session::plan(const Directory& directory, Txn& txn) {
   session.set_address(context_.node.config().advertise);
   session.set_catalog(catalog_id_);
   session.mutable_witnesses()->Add(witnesses.begin(), witnesses.end());
-  session.mutable_marks()->Add(place_.marks().begin(), place_.marks().end());
+  session.mutable_marks()->Add(identity_.marks().begin(), identity_.marks().end());
   txn.puts.push_back({keys::kSessions + id_, session.SerializeAsString()});
   in_doubt_.insert(witnesses);
   doubt_edition_ = directory.edition;
@@ -205,7 +205,7 @@ void Session::plan_start(const Directory& directory, Txn& txn) const {
     txn.puts.push_back({keys::kGateways + config.name, config.gateway.url});
   }
   end_sessions(directory, txn, [&](const std::string& /*id*/, const record::Session& session) {
-    return session.catalog() != catalog_id_ || (session.gateway() == config.name && !place_.has_had(session));
+    return session.catalog() != catalog_id_ || (session.gateway() == config.name && !identity_.has_had(session));
   });
   record_admin_token(directory, config.name, admin_hash_, txn);
 }

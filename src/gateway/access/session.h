@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "gateway/access/catalog_memory.h"
-#include "gateway/access/place.h"
 #include "gateway/access/roll_call.h"
+#include "gateway/access/run_identity.h"
 
 namespace dlvr {
 
@@ -62,7 +62,7 @@ class Session {
 
   Context& context_;
   CatalogMemory& memory_;
-  const Place place_;
+  const RunIdentity identity_;
   const std::string admin_hash_;
   std::string id_;
   ClusterId catalog_id_ = 0;

@@ -11,7 +11,7 @@
 
 namespace dlvr {
 
-// Users' tokens. The catalog has only their hashes. See Keeper for the calls.
+// Users' tokens. The catalog has only their hashes. See DataService for the calls.
 class Tokens {
  public:
   Tokens(Context& context, const Lease& lease, Revocations& revocations, RevocationCopies& copies);

@@ -65,7 +65,7 @@ Caller::Caller(ApiContext& api, asio::ip::tcp::socket accepted, asio::ssl::conte
     close();
     gateway_share_ = {};
   };
-  stranger_ = api.strangers.admit(address_.to_string(), api.connections > kMaxConnections, give_way);
+  anonymous_slot_ = api.anonymous.admit(address_.to_string(), api.connections > kMaxConnections, give_way);
   if (api.connections > kMaxConnections + kMaxRefusedConnections) {
     throw boost::system::system_error(asio::error::no_descriptors);
   }
@@ -96,7 +96,7 @@ void Caller::belongs_to(const std::string& user) {
   if (user_ == user) return;
   user_share_ = api_.quotas.open_connection(user);
   user_ = user;
-  stranger_ = nullptr;
+  anonymous_slot_ = nullptr;
 }
 
 // The round trip is the least so far, since a narrow link's queue lengthens the others.

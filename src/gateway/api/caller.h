@@ -80,7 +80,7 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   Stream stream_;
   asio::steady_timer watchdog_;
   Tally gateway_share_, user_share_;
-  Strangers::Place stranger_;
+  AnonymousConnections::Slot anonymous_slot_;
   std::optional<std::string> user_;
 
   const int descriptor_;

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "common/node/node.h"
+#include "gateway/api/anonymous_connections.h"
 #include "gateway/api/block_traffic.h"
-#include "gateway/api/keeper.h"
+#include "gateway/api/data_service.h"
 #include "gateway/api/quotas.h"
 #include "gateway/api/resolver.h"
 #include "gateway/api/send_meter.h"
-#include "gateway/api/strangers.h"
 #include "gateway/schedule/frames.h"
 
 namespace dlvr {
@@ -14,13 +14,13 @@ namespace dlvr {
 // What all of a gateway's client connections share. Like all of api/, it is used on the gateway's loop alone.
 struct ApiContext {
   Node& node;
-  Keeper& keeper;
+  DataService& data;
   FrameSource& frames;
   UserThreads threads;
   Resolver resolver;
   BlockTraffic blocks;
   Quotas quotas;
-  Strangers strangers;
+  AnonymousConnections anonymous;
   SharedSendMeter sends;
   size_t connections = 0, streams = 0;
 };

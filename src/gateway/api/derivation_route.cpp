@@ -1,6 +1,6 @@
 #include "gateway/api/derivation_route.h"
 
-#include "common/protocol/appendix.h"
+#include "common/protocol/append_request.h"
 #include "common/protocol/dataset_json.h"
 #include "gateway/api/reduction_route.h"
 #include "gateway/reduce/request.h"
@@ -47,13 +47,13 @@ struct Derivation {
   }
 
   // Leaves what an earlier call has not done, and gives what the dataset has to grow by.
-  std::optional<Appendix> carry_on(const DatasetState& earlier) {
+  std::optional<AppendRequest> carry_on(const DatasetState& earlier) {
     const Dataset& before = earlier.description;
     std::erase_if(timesteps, [&](uint32_t timestep) { return std::ranges::binary_search(earlier.ready, timestep); });
     if (dataset.field.empty()) dataset.field = before.field;
     if (dataset.units.empty()) dataset.units = before.units;
     dataset.beside.clear();
-    std::optional<Appendix> growth;
+    std::optional<AppendRequest> growth;
     if (dataset.timesteps > before.timesteps) {
       growth.emplace(dataset.times.empty() ? Json{{"first_timestep", 0}, {"count", dataset.timesteps}}
                                            : Json{{"times", dataset.times}});
@@ -71,10 +71,10 @@ struct Derivation {
   bool wants_progress = false;
 };
 
-Async<std::optional<DatasetState>> find(Keeper& keeper, std::string name) {
+Async<std::optional<DatasetState>> find(DataService& data, std::string name) {
   try {
     const BlockPath path{std::move(name)};
-    co_return co_await keeper.dataset(path);
+    co_return co_await data.dataset(path);
   } catch (const Fault& fault) {
     if (fault.kind != FaultKind::not_found) throw;
   }
@@ -82,51 +82,51 @@ Async<std::optional<DatasetState>> find(Keeper& keeper, std::string name) {
 }
 
 // What a reduction would refuse, such as values beyond float32, is refused before anything is made.
-Async<> rehearse(Keeper& keeper, const Derivation& derivation, ReductionHooks hooks) {
+Async<> rehearse(DataService& data, const Derivation& derivation, ReductionHooks hooks) {
   if (derivation.timesteps.empty()) co_return;
   ReductionRequest statistics(Json{{"kind", "statistics"}, {"dataset", derivation.dataset.expression}});
   statistics.timesteps = derivation.timesteps;
   hooks.tick = [tick = hooks.tick](double done) { return tick(kCheckingShare * done); };
   hooks.send = [](const std::string&) -> Async<> { co_return; };
-  co_await keeper.reduce(statistics, hooks);
+  co_await data.reduce(statistics, hooks);
 }
 
 }  // namespace
 
 Async<Answer> post_derivation(Call& call) {
-  Keeper& keeper = call.api.keeper;
+  DataService& data = call.api.data;
   const Tally share = call.api.quotas.open_stream(call.permit.token_hash());
   const auto parse = [&] { return Derivation(call.names[0], parse_json(call.body, "the request")); };
   Derivation derivation = co_await call.off_loop(parse);
   const ReductionHooks hooks = hooks_for(call, derivation.wants_progress);
   const FairShare::Share turn = co_await turn_to_reduce(call, hooks);
 
-  const std::optional<DatasetState> earlier = co_await find(keeper, call.names[0]);
+  const std::optional<DatasetState> earlier = co_await find(data, call.names[0]);
   std::vector<DatasetState> sources;
   for (const std::string& name : derivation.inputs.names) {
     const BlockPath path{name};
-    sources.push_back(co_await keeper.dataset(path));
+    sources.push_back(co_await data.dataset(path));
   }
   const auto plan = [&] {
     derivation.describe(sources);
     return earlier ? derivation.carry_on(*earlier) : std::nullopt;
   };
-  const std::optional<Appendix> growth = co_await call.off_loop(plan);
-  co_await rehearse(keeper, derivation, hooks);
+  const std::optional<AppendRequest> growth = co_await call.off_loop(plan);
+  co_await rehearse(data, derivation, hooks);
 
   call.require_wanted();
-  const DatasetState created = co_await keeper.create_dataset(derivation.dataset, call.permit);
+  const DatasetState created = co_await data.create_dataset(derivation.dataset, call.permit);
   BlockPath path{.dataset = call.names[0], .dataset_id = created.id};
   call.permit.narrow({.dataset = created.id});
-  if (growth) co_await keeper.append(path.dataset, *growth, call.permit);
+  if (growth) co_await data.append(path.dataset, *growth, call.permit);
   for (size_t n = 0; n < derivation.timesteps.size(); ++n) {
     path.timestep = derivation.timesteps[n];
     const std::function tick = [&](double done) {
       return hooks.tick(std::lerp(kCheckingShare, 1.0, (n + done) / derivation.timesteps.size()));
     };
-    co_await keeper.derive(path, derivation.formula, call.permit, tick);
+    co_await data.derive(path, derivation.formula, call.permit, tick);
   }
-  const DatasetState saved = co_await keeper.dataset(path);
+  const DatasetState saved = co_await data.dataset(path);
   const auto write = [&] { return Answer{200, dump({{"status", "ok"}, {"dataset", to_json(saved)}}) + '\n'}; };
   co_return co_await call.off_loop(write);
 }

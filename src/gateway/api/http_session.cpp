@@ -86,7 +86,7 @@ class Exchange {
 
   // The cluster's own token needs no lease, and this connection may be older than the gateway's retirement.
   void require_service() const {
-    if (!api_.keeper.started()) throw Fault(FaultKind::unavailable, kCutOff, "this gateway has been retired");
+    if (!api_.data.started()) throw Fault(FaultKind::unavailable, kCutOff, "this gateway has been retired");
   }
 
   // Returns nothing after a WebSocket has come and gone.
@@ -122,7 +122,7 @@ class Exchange {
     if (route.body == Body::block) co_await call.begin_transfer(most_bytes);
     call.body = co_await read_body(most_bytes, call.transfer ? &*call.transfer : nullptr);
     if (!call.transfer) api_.quotas.count_bytes(permit_.token_hash(), call.body.size() - counted_bytes, Clock::now());
-    co_await api_.keeper.confirm(permit_);
+    co_await api_.data.confirm(permit_);
     require_service();
     if (route.body == Body::block) co_await call.require_stated_checksum();
     call.send_line = std::bind_front(&Exchange::send_line, this);
@@ -151,7 +151,7 @@ class Exchange {
     // without it.
     const std::string_view forwarded = parser_.get()["X-Forwarded-Host"];
     const std::string_view host = forwarded.empty() ? header(field::host) : forwarded.substr(0, forwarded.find(','));
-    from_gateway_page_ = is_gateway_origin(header(field::origin), host, api_.keeper.gateways());
+    from_gateway_page_ = is_gateway_origin(header(field::origin), host, api_.data.gateways());
     if (!from_gateway_page_) {
       throw Fault(FaultKind::forbidden, "bad_origin",
                   "only pages of this cluster's gateways may call it, and a proxy must pass the browser's Host on, as "
@@ -162,7 +162,7 @@ class Exchange {
   std::string token() const { return token_of(header(field::authorization), header(field::sec_websocket_protocol)); }
 
   Async<Permit> authorize(Rights needed, CallKind kind) {
-    Permit permit = co_await api_.keeper.authenticate(token(), kind);
+    Permit permit = co_await api_.data.authenticate(token(), kind);
     const User& user = permit.user();
     caller_->belongs_to(permit.token_hash());
     admitted_ = true;
@@ -210,7 +210,7 @@ class Exchange {
     response.set(field::cache_control, "no-store");
     response.set("X-Content-Type-Options", "nosniff");
     if (answer.content_type.starts_with("text/html")) {
-      response.set("Content-Security-Policy", content_security_policy(api_.keeper.gateways()));
+      response.set("Content-Security-Policy", content_security_policy(api_.data.gateways()));
     }
     if (answer.status == 401) response.set(field::www_authenticate, "Bearer");
     if (answer.status == 429) response.set(field::retry_after, "1");

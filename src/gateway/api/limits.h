@@ -15,7 +15,7 @@ constexpr size_t kMaxBlockBytes = size_t{4} * 272 * 272 * 272;
 
 constexpr int kMaxConnections = 4096;
 constexpr int kMaxRefusedConnections = 1024;  // So many more get a refusal, and the rest are just closed.
-constexpr int kMaxStrangers = 1024;           // Connections from one address that have shown no token yet.
+constexpr int kMaxAnonymous = 1024;           // Connections from one address that have shown no token yet.
 
 // Of blocks being uploaded or read. One user gets at most as much as is left for the others, and further calls wait.
 constexpr size_t kMaxBlockBytesHeld = size_t{1} << 30;

@@ -63,7 +63,7 @@ Async<Answer> resolve_for_timesteps(Call& call, Json request) {
   const std::optional<std::string> colours = colour_dataset(request);
   std::optional<ValueHistogram> together, colours_together;
   for (const uint32_t timestep : timesteps) {
-    const ReadyTimestep ready = co_await call.api.keeper.ready_timestep(dataset, timestep);
+    const ReadyTimestep ready = co_await call.api.data.ready_timestep(dataset, timestep);
     co_await add_values(call, ready, together);
     if (colours) {
       const ReadyTimestep second = co_await call.api.resolver.colours_for(dataset, ready.facts, *colours);
@@ -117,7 +117,7 @@ Async<Answer> get_histogram(Call& call) {
   const JsonField options(query);
   options.allow_only({"scale", "range", "linear_width", "bins"});
   const auto bins = options.find("bins");
-  const ReadyTimestep timestep = co_await call.api.keeper.ready_timestep(call.names[0], call.number(1, "timestep"));
+  const ReadyTimestep timestep = co_await call.api.data.ready_timestep(call.names[0], call.number(1, "timestep"));
   const auto values = co_await call.api.resolver.values_of(timestep.facts);
   const auto write = [&] {
     return json_answer(histogram_json(*values, read_axis(options, quantile_of(*values)),

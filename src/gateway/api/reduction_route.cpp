@@ -53,17 +53,17 @@ Async<Answer> post_reduction(Call& call) {
 
   ReductionHooks hooks = hooks_for(call, request.wants_progress);
   hooks.send = [&](std::string line) -> Async<> {
-    co_await api.keeper.require_lease();
-    co_await api.keeper.confirm(call.permit);
+    co_await api.data.require_lease();
+    co_await api.data.confirm(call.permit);
     const size_t bytes = line.size() > kLargeLineBytes ? 0 : line.size();
     const Quotas::Charge charge = api.quotas.count_call(call.permit.token_hash(), bytes, Clock::now());
     co_await call.send_line(std::move(line));
     if (charge.read_on_at > Clock::now()) co_await sleep_for(charge.read_on_at - Clock::now());
   };
   const FairShare::Share turn = co_await turn_to_reduce(call, hooks);
-  std::string last = co_await api.keeper.reduce(request, hooks);
+  std::string last = co_await api.data.reduce(request, hooks);
   if (last.size() > kLargeLineBytes) co_await hooks.send(std::exchange(last, {}));
-  co_await api.keeper.confirm(call.permit);
+  co_await api.data.confirm(call.permit);
   co_return Answer{200, std::move(last)};
 }
 

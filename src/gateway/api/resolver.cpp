@@ -61,15 +61,15 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
                                          std::optional<double> link_bytes_per_s) {
   std::optional<FrameLimit> frame;
   if (link_bytes_per_s) {
-    AwaitedSummaries awaited = keeper_.fetch_summaries(request.dataset, request.timestep);
+    AwaitedSummaries awaited = data_.fetch_summaries(request.dataset, request.timestep);
     if (request.colours) {
-      const AwaitedSummaries more = keeper_.fetch_summaries(*request.colours, request.timestep);
+      const AwaitedSummaries more = data_.fetch_summaries(*request.colours, request.timestep);
       awaited = {awaited.bytes + more.bytes, awaited.time + more.time};
     }
     require_time_for(awaited, *link_bytes_per_s, request);
     frame = {Clock::now(), static_cast<int>(limit_ms_of(request))};
   }
-  ReadyTimestep ready = co_await keeper_.ready_timestep(request.dataset, request.timestep, frame);
+  ReadyTimestep ready = co_await data_.ready_timestep(request.dataset, request.timestep, frame);
   if (request.colours) {
     ReadyTimestep colours = co_await colours_for(request.dataset, ready.facts, *request.colours, frame);
     ready.colours = std::make_shared<const ReadyTimestep>(std::move(colours));
@@ -94,7 +94,7 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
 Async<ReadyTimestep> Resolver::colours_for(std::string dataset, std::shared_ptr<const TimestepFacts> facts,
                                            std::string colours, std::optional<FrameLimit> frame) {
   try {
-    ReadyTimestep ready = co_await keeper_.ready_timestep(colours, facts->key.timestep, frame);
+    ReadyTimestep ready = co_await data_.ready_timestep(colours, facts->key.timestep, frame);
     require_same_grid({dataset, facts->geometry}, {colours, ready.facts->geometry});
     co_return ready;
   } catch (const Fault& fault) {

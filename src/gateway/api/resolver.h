@@ -5,7 +5,7 @@
 #include <map>
 
 #include "common/net/concurrency.h"
-#include "gateway/api/keeper.h"
+#include "gateway/api/data_service.h"
 #include "gateway/api/user_threads.h"
 #include "gateway/look/shorthand.h"
 #include "image/score/histogram.h"
@@ -33,8 +33,8 @@ struct ParsedRequest {
 // Turns a request as a user wrote it into one that can be drawn.
 class Resolver {
  public:
-  Resolver(Keeper& keeper, asio::thread_pool& workers, UserThreads& threads)
-      : keeper_(keeper), workers_(workers), threads_(threads) {}
+  Resolver(DataService& data, asio::thread_pool& workers, UserThreads& threads)
+      : data_(data), workers_(workers), threads_(threads) {}
 
   // Throws the Fault to refuse it with. For a frame, which has this link, that is at once if its timestep's summaries
   // or histogram would take too long, or do not come.
@@ -59,7 +59,7 @@ class Resolver {
   Async<std::shared_ptr<const ValueHistogram>> values_for(std::shared_ptr<const TimestepFacts> facts,
                                                           std::optional<FrameLimit> frame);
 
-  Keeper& keeper_;
+  DataService& data_;
   asio::thread_pool& workers_;
   UserThreads& threads_;
   std::map<TimestepKey, std::shared_ptr<Count>> counts_;

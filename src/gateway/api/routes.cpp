@@ -87,7 +87,7 @@ Async<Answer> get_file(Call& call) {
 }
 
 Async<Answer> get_health(Call& call) {
-  co_await call.api.keeper.require_lease();
+  co_await call.api.data.require_lease();
   co_return done();
 }
 
@@ -108,12 +108,12 @@ Async<Answer> get_filler(Call& call) {
   co_return answer;
 }
 
-Async<Answer> get_gateways(Call& call) { co_return json_answer(call.api.keeper.gateways()); }
+Async<Answer> get_gateways(Call& call) { co_return json_answer(call.api.data.gateways()); }
 Async<Answer> get_user(Call& call) { co_return json_answer(call.user()); }
-Async<Answer> get_status(Call& call) { co_return co_await answer_with(call, co_await call.api.keeper.status()); }
+Async<Answer> get_status(Call& call) { co_return co_await answer_with(call, co_await call.api.data.status()); }
 
 Async<Answer> get_datasets(Call& call) {
-  const std::vector<DatasetState> datasets = co_await call.api.keeper.datasets();
+  const std::vector<DatasetState> datasets = co_await call.api.data.datasets();
   const auto write = [&] {
     Json list = Json::array();
     for (const DatasetState& dataset : datasets) list.push_back(to_json(dataset));
@@ -129,7 +129,7 @@ Async<Answer> describe(Call& call, DatasetState dataset) {
 
 Async<Answer> get_dataset(Call& call) {
   const BlockPath path = block_path(call);
-  co_return co_await describe(call, co_await call.api.keeper.dataset(path));
+  co_return co_await describe(call, co_await call.api.data.dataset(path));
 }
 
 Async<Answer> put_dataset(Call& call) {
@@ -139,20 +139,20 @@ Async<Answer> put_dataset(Call& call) {
   if (const auto beside = JsonField(stated).find("beside")) {
     validate_name(beside->text());
     const BlockPath path{beside->text()};
-    neighbour = co_await call.api.keeper.dataset(path);
+    neighbour = co_await call.api.data.dataset(path);
   }
   const auto read = [&] {
     const Json json = neighbour ? completed_from(neighbour->description, std::move(stated)) : std::move(stated);
     return dataset_from_json(call.names[0], json);
   };
   const Dataset description = co_await call.off_loop(read);
-  co_return co_await describe(call, co_await call.api.keeper.create_dataset(description, call.permit));
+  co_return co_await describe(call, co_await call.api.data.create_dataset(description, call.permit));
 }
 
 Async<Answer> append_timesteps(Call& call) {
-  const auto parse = [&] { return Appendix(parse_json(call.body, "the request")); };
-  Appendix appendix = co_await call.off_loop(parse);
-  const auto grown = co_await call.api.keeper.append(call.names[0], std::move(appendix), call.permit);
+  const auto parse = [&] { return AppendRequest(parse_json(call.body, "the request")); };
+  AppendRequest request = co_await call.off_loop(parse);
+  const auto grown = co_await call.api.data.append(call.names[0], std::move(request), call.permit);
   const auto write = [&] {
     Json json = to_json(grown.first);
     json["first_timestep"] = grown.second;
@@ -162,27 +162,27 @@ Async<Answer> append_timesteps(Call& call) {
 }
 
 Async<Answer> delete_dataset(Call& call) {
-  co_await call.api.keeper.delete_dataset(call.names[0], call.permit);
+  co_await call.api.data.delete_dataset(call.names[0], call.permit);
   co_return done();
 }
 
 Async<Answer> put_block(Call& call) {
   const FairShare::Share turn = co_await call.transfer->turn_with_holders();
-  co_await call.api.keeper.save_block(call.upload, std::move(call.body), call.permit);
+  co_await call.api.data.save_block(call.upload, std::move(call.body), call.permit);
   co_return done();
 }
 
 Async<Answer> get_block(Call& call) {
   BlockPath path = block_path(call);
-  co_await call.begin_read(co_await call.api.keeper.transfer_bytes(path));
+  co_await call.begin_read(co_await call.api.data.transfer_bytes(path));
   const FairShare::Share turn = co_await call.transfer->turn_with_holders();
-  co_return binary_answer(co_await call.api.keeper.read_block(path));
+  co_return binary_answer(co_await call.api.data.read_block(path));
 }
 
 Async<Answer> get_timestep(Call& call) {
   const BlockPath path = block_path(call);
   const bool check_copies = call.query_json().contains("check_copies");
-  const SavedBlocks blocks = co_await call.api.keeper.saved_blocks(path, check_copies);
+  const SavedBlocks blocks = co_await call.api.data.saved_blocks(path, check_copies);
   const auto write = [&] {
     Json json = {{"saved", blocks.saved}};
     if (check_copies) json["lacking_copies"] = blocks.lacking_copies;
@@ -193,18 +193,18 @@ Async<Answer> get_timestep(Call& call) {
 
 Async<Answer> get_block_holders(Call& call) {
   const BlockPath path = block_path(call);
-  co_return json_answer(co_await call.api.keeper.block_holders(path));
+  co_return json_answer(co_await call.api.data.block_holders(path));
 }
 
 Async<Answer> plan_ingest(Call& call) {
-  co_return binary_answer(co_await call.api.keeper.plan_ingest(std::move(call.body), call.permit));
+  co_return binary_answer(co_await call.api.data.plan_ingest(std::move(call.body), call.permit));
 }
 
 Async<Answer> commit_ingest(Call& call) {
-  co_return binary_answer(co_await call.api.keeper.commit_ingest(std::move(call.body), call.permit));
+  co_return binary_answer(co_await call.api.data.commit_ingest(std::move(call.body), call.permit));
 }
 
-Async<Answer> get_tokens(Call& call) { co_return co_await answer_with(call, co_await call.api.keeper.users()); }
+Async<Answer> get_tokens(Call& call) { co_return co_await answer_with(call, co_await call.api.data.users()); }
 
 Async<Answer> post_token(Call& call) {
   const auto parse = [&] {
@@ -214,49 +214,49 @@ Async<Answer> post_token(Call& call) {
     return User{field["name"].text(), parse_rights(field["rights"].text())};
   };
   const User user = co_await call.off_loop(parse);
-  const std::string token = co_await call.api.keeper.create_token(user, call.permit);
+  const std::string token = co_await call.api.data.create_token(user, call.permit);
   co_return json_answer({{"token", token}});
 }
 
 Async<Answer> delete_token(Call& call) {
-  co_await call.api.keeper.revoke_token(call.names[0], call.permit);
+  co_await call.api.data.revoke_token(call.names[0], call.permit);
   co_return done();
 }
 
 template <bool kDraining>
 Async<Answer> set_draining(Call& call) {
-  co_await call.api.keeper.drain(call.names[0], kDraining, call.permit);
+  co_await call.api.data.drain(call.names[0], kDraining, call.permit);
   co_return done();
 }
 
 Async<Answer> check_drain(Call& call) {
-  const DrainProgress progress = co_await call.api.keeper.check_drain(call.names[0], call.permit);
+  const DrainProgress progress = co_await call.api.data.check_drain(call.names[0], call.permit);
   co_return co_await answer_with(call, progress);
 }
 
 Async<Answer> revoke_holder(Call& call) {
-  const bool has_joined = co_await call.api.keeper.revoke_holder(call.names[0], call.permit);
+  const bool has_joined = co_await call.api.data.revoke_holder(call.names[0], call.permit);
   const Json answer = {{"status", "ok"}, {"has_joined", has_joined}};
   co_return json_answer(answer);
 }
 
 Async<Answer> retire_gateway(Call& call) {
-  co_await call.api.keeper.retire_gateway(call.names[0], call.permit);
+  co_await call.api.data.retire_gateway(call.names[0], call.permit);
   co_return done();
 }
 
 Async<Answer> write_off_gateway(Call& call) {
-  co_await call.api.keeper.write_off_gateway(call.names[0], call.permit);
+  co_await call.api.data.write_off_gateway(call.names[0], call.permit);
   co_return done();
 }
 
 Async<Answer> get_recovery(Call& call) {
-  const RecoveryReport report = call.api.keeper.recovery();
+  const RecoveryReport report = call.api.data.recovery();
   co_return co_await answer_with(call, report);
 }
 
 Async<Answer> start_recovery(Call& call) {
-  call.api.keeper.start_recovery(call.permit);
+  call.api.data.start_recovery(call.permit);
   return get_recovery(call);
 }
 
@@ -271,7 +271,7 @@ Async<Answer> write_off_holders(Call& call) {
     return std::pair(names, accepts_loss && accepts_loss->boolean());
   };
   const auto asked = co_await call.off_loop(parse);
-  co_await call.api.keeper.write_off_holders(asked.first, asked.second, call.permit);
+  co_await call.api.data.write_off_holders(asked.first, asked.second, call.permit);
   co_return done();
 }
 
@@ -355,7 +355,7 @@ Async<size_t> admit_body(const Route& route, Call& call, std::optional<uint64_t>
   call.upload = block_path(call);
   // Whoever has given up on it may have meant an earlier dataset of that name.
   if (!call.upload.dataset_id) call.permit.narrow({.is_given_up = hang_up_of(call.caller)});
-  const size_t wanted = co_await call.api.keeper.expected_upload_bytes(call.upload);
+  const size_t wanted = co_await call.api.data.expected_upload_bytes(call.upload);
   if (stated_bytes.value_or(wanted) != wanted) {
     throw Fault(FaultKind::bad_input, "bad_block",
                 fmt::format("the body must be {} bytes, not {}: block {} as float32, with a margin of {} voxels",

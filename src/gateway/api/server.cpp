@@ -24,24 +24,23 @@ std::unique_ptr<asio::ssl::context> tls_context(const NodeConfig::Gateway& confi
 
 }  // namespace
 
-ApiServer::ApiServer(Node& node, asio::thread_pool& workers, Keeper& keeper, FrameSource& frames)
+ApiServer::ApiServer(Node& node, asio::thread_pool& workers, DataService& data, FrameSource& frames)
     : api_{node,
-           keeper,
+           data,
            frames,
            UserThreads(std::clamp(usable_cores(), 4u, 8u)),
-           Resolver(keeper, workers, api_.threads),
+           Resolver(data, workers, api_.threads),
            BlockTraffic(node, frames)},
       tls_(tls_context(node.config().gateway)) {
   node.metrics().gauge("dlvr_client_connections", "Open connections of users.", [this] { return api_.connections; });
   node.metrics().gauge("dlvr_client_streams", "Open WebSockets.", [this] { return api_.streams; });
   node.metrics().gauge("dlvr_client_link_narrowed", "1 once sending to different clients has shown a limit.",
                        [this] { return std::isfinite(api_.sends.bytes_per_s(Clock::now())); });
-  node.add_health_check(
-      [&] { return keeper.started() && !node.fleet().has_met_all() ? "still dialling holders" : ""; });
+  node.add_health_check([&] { return data.started() && !node.fleet().has_met_all() ? "still dialling holders" : ""; });
   listen_tcp(node.loop(), node.config().gateway.http_listen, [this](asio::ip::tcp::socket socket) -> Async<> {
     // Without the catalog and the holders it could only keep a frame waiting. Hanging up sends the client to another
     // gateway.
-    if (api_.keeper.started() && api_.node.fleet().has_met_all())
+    if (api_.data.started() && api_.node.fleet().has_met_all())
       co_await serve_http(api_, std::move(socket), tls_.get());
   });
 }

@@ -10,7 +10,7 @@ namespace dlvr {
 class ApiServer {
  public:
   // Listens on gateway.http_listen. Throws a Fault if that is beyond loopback and there are no TLS files.
-  ApiServer(Node& node, asio::thread_pool& workers, Keeper& keeper, FrameSource& frames);
+  ApiServer(Node& node, asio::thread_pool& workers, DataService& data, FrameSource& frames);
 
  private:
   ApiContext api_;

@@ -147,7 +147,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       throw Fault(FaultKind::bad_input, "bad_seq", fmt::format("seq must rise above {}", *last_seq_));
     }
     last_seq_ = seq;
-    co_await api_.keeper.confirm(permit_);
+    co_await api_.data.confirm(permit_);
     if (counts_as_frame) api_.quotas.count_frame(permit_.token_hash(), arrived);
   }
 

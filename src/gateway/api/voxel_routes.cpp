@@ -57,8 +57,8 @@ Async<FairShare::Share> turn_to_cut(Call& call, size_t block_bytes) {
 
 Async<std::string> read(Call& call, BlockPath path, LevelBox box) {
   const std::function still_wanted = [&call] { call.require_wanted(); };
-  std::string bytes = co_await call.api.keeper.read_box(std::move(path), box, still_wanted);
-  co_await call.api.keeper.confirm(call.permit);
+  std::string bytes = co_await call.api.data.read_box(std::move(path), box, still_wanted);
+  co_await call.api.data.confirm(call.permit);
   co_return bytes;
 }
 
@@ -70,7 +70,7 @@ Async<Answer> get_voxels(Call& call) {
   const JsonField options(query);
   options.allow_only({"min", "max", "level", "dataset_id"});
   BlockPath path = path_of(call, options);
-  const Geometry geometry = co_await call.api.keeper.geometry(path);
+  const Geometry geometry = co_await call.api.data.geometry(path);
   const LevelBox box = box_of(options, geometry);
   co_await call.begin_read(box.bytes());
   const FairShare::Share cutting = co_await turn_to_cut(call, box.block_bytes(geometry));
@@ -85,7 +85,7 @@ Async<Answer> get_value(Call& call) {
   const JsonField options(query);
   options.allow_only({"at", "level", "dataset_id"});
   BlockPath path = path_of(call, options);
-  const Geometry geometry = co_await call.api.keeper.geometry(path);
+  const Geometry geometry = co_await call.api.data.geometry(path);
   const Vec3 at = options["at"].vec3();
   const LevelBox box = LevelBox::meeting(geometry, level_of(options), {at, at}, "at");
   const FairShare::Share cutting = co_await turn_to_cut(call, box.block_bytes(geometry));

@@ -36,8 +36,8 @@ wire::IngestPlan place(const std::vector<BlockId>& blocks, const std::set<BlockI
       const CubeId cube = cubes.of(block);
       std::optional<Replicas>& choice = chosen[{cube, replicas}];
       if (!choice) {
-        const Replicas wished = placement.saved() ? replicas : layout.wished_replicas(block_table, cubes, cube);
-        choice = usable_replicas(wished, usable, seed_of(block_table.key(), cube));
+        const Replicas preferred = placement.saved() ? replicas : layout.preferred_replicas(block_table, cubes, cube);
+        choice = usable_replicas(preferred, usable, seed_of(block_table.key(), cube));
       }
       if (!choice) throw too_few_holders();
       replicas = *choice;

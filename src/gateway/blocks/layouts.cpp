@@ -30,7 +30,7 @@ std::string encode(const std::vector<Replicas>& triples) {
 
 }  // namespace
 
-Replicas Layout::wished_replicas(const BlockTable& block_table, const Cubes& cubes, CubeId cube) const {
+Replicas Layout::preferred_replicas(const BlockTable& block_table, const Cubes& cubes, CubeId cube) const {
   for (const BlockId block : cubes.blocks_of(cube)) {
     if (is_saved(block_table.replicas()[block])) return block_table.replicas()[block];
   }

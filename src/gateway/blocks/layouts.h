@@ -10,7 +10,7 @@ namespace dlvr {
 // Where a timestep's new blocks should go.
 struct Layout {
   // With the cube's saved blocks, if it has any, or else with the lead's.
-  Replicas wished_replicas(const BlockTable& block_table, const Cubes& cubes, CubeId cube) const;
+  Replicas preferred_replicas(const BlockTable& block_table, const Cubes& cubes, CubeId cube) const;
 
   std::shared_ptr<const std::vector<Replicas>> triples;
   std::optional<BlockTable> lead;  // See catalog/records/families.h.

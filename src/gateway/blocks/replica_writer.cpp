@@ -16,19 +16,19 @@ constexpr Duration kLookAgain = 100ms;
 
 }  // namespace
 
-ReplicaWriter::ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& wished, uint64_t seed)
-    : context_(context), put_(std::move(put)), bytes_(bytes), wished_(wished), seed_(seed) {}
+ReplicaWriter::ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& preferred, uint64_t seed)
+    : context_(context), put_(std::move(put)), bytes_(bytes), preferred_(preferred), seed_(seed) {}
 
 Async<Replicas> ReplicaWriter::spread() {
   moved_ = Clock::now();
-  for (Time hope_ends = Clock::now() + kReturnPatience;;) {
+  for (Time give_up_at = Clock::now() + kReturnPatience;;) {
     const Time now = Clock::now();
     note_progress(now);
     if (now >= moved_ + transfer_time(bytes_)) throw too_few_holders();
-    if (const std::optional<Replicas> replicas = usable_replicas(wished_, stored_, seed_)) co_return *replicas;
-    if (const std::optional<Replicas> replicas = usable_replicas(wished_, promising(now), seed_)) {
+    if (const std::optional<Replicas> replicas = usable_replicas(preferred_, stored_, seed_)) co_return *replicas;
+    if (const std::optional<Replicas> replicas = usable_replicas(preferred_, promising(now), seed_)) {
       for (const HolderId holder : *replicas) start(holder, now);
-    } else if (now >= hope_ends && std::ranges::none_of(puts_, [](auto& put) { return put.second.is_under_way(); })) {
+    } else if (now >= give_up_at && std::ranges::none_of(puts_, [](auto& put) { return put.second.is_under_way(); })) {
       throw too_few_holders();
     } else {
       context_.roster.recheck_room(bytes_);

@@ -13,8 +13,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // Has a holder store them, and gives the room that it has left. It must own what it captures.
   using PutOn = std::function<Async<uint64_t>(HolderId)>;
 
-  // `seed` draws the substitutes for those of `wished` that fail or dawdle.
-  ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& wished, uint64_t seed);
+  // `seed` draws the substitutes for those of `preferred` that fail or dawdle.
+  ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& preferred, uint64_t seed);
 
   // Throws too_few_holders().
   Async<Replicas> spread();
@@ -39,7 +39,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   Context& context_;
   PutOn put_;
   size_t bytes_;
-  Replicas wished_;
+  Replicas preferred_;
   uint64_t seed_;
   Time moved_;  // When any of its puts last did.
   std::map<HolderId, Put> puts_;

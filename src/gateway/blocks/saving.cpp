@@ -71,7 +71,7 @@ Async<uint64_t> put_on(Roster& roster, wire::PutBlocks put, Attachment voxels, H
   co_return reply.message.room_bytes();
 }
 
-Async<> save_cube(Context& context, const UploadTarget& target, PreparedBlocks prepared, Replicas wished) {
+Async<> save_cube(Context& context, const UploadTarget& target, PreparedBlocks prepared, Replicas preferred) {
   BlockBatch& batch = prepared.batch;
   std::vector<BlockChange> changes;
   changes.reserve(batch.blocks.size());
@@ -81,8 +81,9 @@ Async<> save_cube(Context& context, const UploadTarget& target, PreparedBlocks p
   const uint64_t seed = seed_of(target.key(), prepared.cube);
   const Attachment voxels = Attachment::of(std::move(batch.voxels));
   const auto put = std::bind_front(put_on, std::ref(context.roster), std::move(batch.put), voxels);
-  co_await spread_and_record(
-      context, target, std::make_shared<ReplicaWriter>(context, put, voxels.size(), wished, seed), std::move(changes));
+  co_await spread_and_record(context, target,
+                             std::make_shared<ReplicaWriter>(context, put, voxels.size(), preferred, seed),
+                             std::move(changes));
 }
 
 }  // namespace
@@ -132,9 +133,9 @@ Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, Blo
   const std::shared_ptr<const Layout> layout = co_await layouts.get(target.dataset, target.timestep);
   const std::function save = [&](size_t n) -> Async<> {
     const Replicas recorded = prepared[n].recorded;
-    const Replicas wished =
-        is_saved(recorded) ? recorded : layout->wished_replicas(block_table, cubes, prepared[n].cube);
-    co_await save_cube(context, target, std::move(prepared[n]), wished);
+    const Replicas preferred =
+        is_saved(recorded) ? recorded : layout->preferred_replicas(block_table, cubes, prepared[n].cube);
+    co_await save_cube(context, target, std::move(prepared[n]), preferred);
   };
   co_await for_each_index(prepared.size(), prepared.size(), save);
 }

@@ -13,7 +13,7 @@
 
 namespace dlvr {
 
-// What all parts of the keeper work with.
+// What all parts of the DataService work with.
 struct Context {
   // Frames can wait for `prompt_workers`, so long jobs go to `workers`.
   Context(Node& node, asio::thread_pool& prompt_workers, asio::thread_pool& workers);

@@ -120,11 +120,10 @@ Async<bool> NoteSender::spread(bool is_needed) {
   const Time began = Clock::now();
   start_updates();
   while (true) {
-    std::set<int> groups, hoped_for;
+    std::set<int> groups, possible;
     bool awaits_live = false;
     for (const auto& [id, member] : roster_.members()) {
-      if (is_up_to_date(id, edition) || (updating_.contains(id) && !member.has_failed()))
-        hoped_for.insert(member.group);
+      if (is_up_to_date(id, edition) || (updating_.contains(id) && !member.has_failed())) possible.insert(member.group);
       if (is_up_to_date(id, edition)) {
         groups.insert(member.group);
       } else if (member.is_live() && updating_.contains(id)) {
@@ -132,7 +131,7 @@ Async<bool> NoteSender::spread(bool is_needed) {
       }
     }
     const bool is_spread = groups.size() >= kCopies;
-    const bool awaits_busy = is_needed && !is_spread && hoped_for.size() >= kCopies;
+    const bool awaits_busy = is_needed && !is_spread && possible.size() >= kCopies;
     const Time deadline = awaits_busy ? Time::max() : began + kSpreadPatience;
     if ((is_spread && !awaits_live) || updating_.empty() || Clock::now() >= deadline) co_return is_spread;
     co_await updated_.wait(std::min(deadline, Clock::now() + kLookAgain));

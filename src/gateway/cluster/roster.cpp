@@ -271,11 +271,11 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
     if (members_.size() + joining_.size() >= UINT16_MAX) {
       throw Fault(FaultKind::over_limit, "too_many_holders", "the catalog has no holder ids left");
     }
-    record::Holder& wish = joining_[peer.name];
-    wish.set_group(peer.group);
-    wish.set_address(address);
-    wish.set_speed(request.message.speed());
-    wish.set_part_time(request.message.part_time());
+    record::Holder& joining = joining_[peer.name];
+    joining.set_group(peer.group);
+    joining.set_address(address);
+    joining.set_speed(request.message.speed());
+    joining.set_part_time(request.message.part_time());
     co_await catalog_.edit(plan);
   }
   joining_.erase(peer.name);

@@ -42,7 +42,7 @@ nlohmann::json policy_of(const NodeConfig& config) {
 }
 
 Async<Shortage> own_shortage(Context& context) {
-  std::vector<Turnout> holders;
+  std::vector<Availability> holders;
   const Time now = Clock::now();
   for (const auto& [id, member] : context.roster.members()) {
     const bool down = member.has_failed(), part_time = member.is_part_time();

@@ -25,8 +25,9 @@ std::map<HolderId, Holding> count_holdings(std::span<const BlockTable> block_tab
   return holdings;
 }
 
-Shortage count_shortage(std::span<const BlockTable> block_tables, std::vector<Turnout> holders) {
-  const bool all_is_well = std::ranges::none_of(holders, [](const Turnout& one) { return one.down || one.part_time; });
+Shortage count_shortage(std::span<const BlockTable> block_tables, std::vector<Availability> holders) {
+  const bool all_is_well =
+      std::ranges::none_of(holders, [](const Availability& one) { return one.down || one.part_time; });
   holders.resize(UINT16_MAX + 1);
   holders[kNoHolder] = {.down = true, .part_time = true};
   Shortage shortage;
@@ -34,14 +35,14 @@ Shortage count_shortage(std::span<const BlockTable> block_tables, std::vector<Tu
     if (all_is_well && !block_table.has_vacancies()) continue;
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
-      const auto count = [&](bool Turnout::* trait) {
+      const auto count = [&](bool Availability::* trait) {
         return std::ranges::count_if(replicas, [&](HolderId home) { return holders[home].*trait; });
       };
-      const auto missing = count(&Turnout::down);
+      const auto missing = count(&Availability::down);
       shortage.blocks_short += missing > 0;
       shortage.blocks_unreadable += missing == kCopies;
-      shortage.blocks_short_for_now += missing > 0 && missing < kCopies && missing == count(&Turnout::expected);
-      shortage.blocks_without_steady_copy += !all_is_well && count(&Turnout::part_time) == kCopies;
+      shortage.blocks_short_for_now += missing > 0 && missing < kCopies && missing == count(&Availability::expected);
+      shortage.blocks_without_steady_copy += !all_is_well && count(&Availability::part_time) == kCopies;
     }
   }
   return shortage;

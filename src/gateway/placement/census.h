@@ -20,13 +20,13 @@ struct Shortage {
   uint64_t blocks_short_for_now = 0, blocks_without_steady_copy = 0;  // See RepairStatus.
 };
 
-struct Turnout {
+struct Availability {
   bool down = false, part_time = false;
   bool expected = false;  // It is down, but part-time, and within its grace period.
 };
 
 // `holders` is by id.
-Shortage count_shortage(std::span<const BlockTable> block_tables, std::vector<Turnout> holders);
+Shortage count_shortage(std::span<const BlockTable> block_tables, std::vector<Availability> holders);
 
 // The digest that each holder, by id, would report for the timestep if its disk matched the record.
 std::vector<uint64_t> recorded_digests(const BlockTable& block_table, size_t holders);

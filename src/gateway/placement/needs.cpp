@@ -203,7 +203,7 @@ class NeedFinder {
 
   const RepairView& view_;
   std::vector<char> troubled_, absent_, part_time_;  // By id. Most blocks need no closer look.
-  const Takers takers_;
+  const CopyTargets takers_;
   std::set<CubeKey> busy_cubes_;
   Needs found_;
 };
@@ -216,7 +216,7 @@ bool CopyNeed::admits(const RepairView& view, HolderId holder) const {
   return fits_groups(view, replicas, place, holder) && !(steady_only && view.holder(holder).part_time);
 }
 
-Takers::Takers(const RepairView& view) : view_(view) {
+CopyTargets::CopyTargets(const RepairView& view) : view_(view) {
   for (size_t id = 0; id < view.holders.size(); ++id) {
     if (!view.holders[id].can_take(1)) continue;
     HolderId& taker = roomiest_.try_emplace({view.holders[id].group, view.holders[id].part_time}, id).first->second;
@@ -224,7 +224,7 @@ Takers::Takers(const RepairView& view) : view_(view) {
   }
 }
 
-uint64_t Takers::most_room(const Replicas& replicas, int place, bool steady_only) const {
+uint64_t CopyTargets::most_room(const Replicas& replicas, int place, bool steady_only) const {
   uint64_t most = 0;
   for (const auto& [kind, taker] : roomiest_) {
     if (steady_only && view_.holder(taker).part_time) continue;

@@ -45,9 +45,9 @@ struct Needs {
 Needs find_needs(const RepairView& view);
 
 // The holders that can take copies.
-class Takers {
+class CopyTargets {
  public:
-  explicit Takers(const RepairView& view);
+  explicit CopyTargets(const RepairView& view);
 
   // Among those that could take this place.
   uint64_t most_room(const Replicas& replicas, int place, bool steady_only) const;

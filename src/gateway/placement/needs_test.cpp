@@ -143,7 +143,7 @@ TEST_F(NeedsTest, AHolderThatIsBackTakesItsShareAgainAndNoMore) {
 
 TEST_F(NeedsTest, CountsTheBlocksThatOnlyWaitForTheMorning) {
   save({{0, 1, 2}, {0, 1, 8}, {0, 7, 8}, {6, 10, 11}, {3, 10, 11}});
-  std::vector<Turnout> holders(12);
+  std::vector<Availability> holders(12);
   for (const HolderId id : {0, 1, 2}) holders[id] = {.down = true, .part_time = true, .expected = true};
   holders[3] = {.down = true, .part_time = true};
   holders[7].down = true;

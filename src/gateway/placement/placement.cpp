@@ -32,11 +32,11 @@ double solve(Rising rising, double goal) {
 }
 
 // Improves a layout by swapping copies between cubes, which leaves every holder's share as it is.
-class Polisher {
+class SwapOptimizer {
  public:
   // The triples hold indices into `candidates`.
-  Polisher(const IndexBox& grid, std::span<const Candidate> candidates, std::span<const Replicas> previous,
-           std::vector<Replicas>& triples)
+  SwapOptimizer(const IndexBox& grid, std::span<const Candidate> candidates, std::span<const Replicas> previous,
+                std::vector<Replicas>& triples)
       : candidates_(candidates), previous_(previous), triples_(triples), neighbours_(triples.size()) {
     const IndexBox steps{{-1, -1, -1}, {2, 2, 2}};
     for (CubeId cube = 0; cube < triples.size(); ++cube) {
@@ -180,10 +180,10 @@ std::vector<Replicas> make_layout(const IndexBox& grid, std::vector<Candidate> c
 
   std::vector<Replicas> triples = deal(shares, cubes, std::uniform_real_distribution(0.001, 0.999)(random));
   std::ranges::shuffle(triples, random);
-  Polisher polisher(grid, candidates, previous, triples);
+  SwapOptimizer optimizer(grid, candidates, previous, triples);
   for (size_t turn = 0; turn < size_t{cubes} * kCopies * kSwapsForEachCopy; ++turn) {
     const uint64_t other = random();
-    polisher.swap_unless_worse(turn / kCopies % cubes, turn % kCopies, other / kCopies % cubes, other % kCopies);
+    optimizer.swap_unless_worse(turn / kCopies % cubes, turn % kCopies, other / kCopies % cubes, other % kCopies);
   }
   for (Replicas& triple : triples) {
     for (HolderId& home : triple) home = candidates[home].id;
@@ -196,13 +196,13 @@ double lot_of(const Candidate& candidate, uint64_t seed) {
   return candidate.speed / -std::log(uniform);
 }
 
-std::optional<Replicas> usable_replicas(const Replicas& wished, std::span<const Candidate> usable, uint64_t seed) {
+std::optional<Replicas> usable_replicas(const Replicas& preferred, std::span<const Candidate> usable, uint64_t seed) {
   std::array<const Candidate*, kCopies> chosen{};
   const auto has_new_group = [&](const Candidate& holder) {
     return std::ranges::none_of(chosen, [&](const Candidate* other) { return other && other->group == holder.group; });
   };
   for (int place = 0; place < kCopies; ++place) {
-    const auto found = std::ranges::find(usable, wished[place], &Candidate::id);
+    const auto found = std::ranges::find(usable, preferred[place], &Candidate::id);
     if (found != usable.end() && has_new_group(*found)) chosen[place] = &*found;
   }
   for (const Candidate*& place : chosen) {

@@ -40,10 +40,10 @@ constexpr CubeId kMaxLayoutCubes = 1 << 15;
 std::vector<Replicas> make_layout(const IndexBox& grid, std::vector<Candidate> candidates,
                                   std::span<const Replicas> previous, uint64_t seed);
 
-// Keeps those of `wished` that are usable, and fills the other places with substitutes, drawn by speed. One of the
+// Keeps those of `preferred` that are usable, and fills the other places with substitutes, drawn by speed. One of the
 // three is steady, if any usable holder is. Callers with the same seed pick the same substitutes, even if they disagree
 // about other holders. Nothing without three groups.
-std::optional<Replicas> usable_replicas(const Replicas& wished, std::span<const Candidate> usable, uint64_t seed);
+std::optional<Replicas> usable_replicas(const Replicas& preferred, std::span<const Candidate> usable, uint64_t seed);
 
 // The candidate's place in a draw weighted by speed: the highest wins.
 double lot_of(const Candidate& candidate, uint64_t seed);

@@ -135,18 +135,18 @@ TEST(UsableReplicas, IncludeASteadyHolderIfThereIsOne) {
 
 TEST(UsableReplicas, ReplacesOnlyThoseThatAreOutWithTheSameSubstitute) {
   const std::vector<Candidate> all = fleet(30, 5);
-  const Replicas wished = {0, 1, 2};
-  EXPECT_EQ(usable_replicas(wished, all, 1), wished);
+  const Replicas preferred = {0, 1, 2};
+  EXPECT_EQ(usable_replicas(preferred, all, 1), preferred);
   std::set<HolderId> substitutes;
   for (uint64_t seed = 0; seed < 100; ++seed) {
     std::vector<Candidate> usable = all;
     usable.erase(usable.begin() + 1);
-    const Replicas replicas = *usable_replicas(wished, usable, scramble(seed));
+    const Replicas replicas = *usable_replicas(preferred, usable, scramble(seed));
     EXPECT_THAT(replicas, ElementsAre(0, testing::Ne(1), 2));
     EXPECT_EQ(groups_of(replicas, all), 3);
     substitutes.insert(replicas[1]);
     std::erase_if(usable, [&](const Candidate& holder) { return holder.id > 15 && holder.id != replicas[1]; });
-    EXPECT_EQ(usable_replicas(wished, usable, scramble(seed)), replicas);
+    EXPECT_EQ(usable_replicas(preferred, usable, scramble(seed)), replicas);
   }
   EXPECT_GT(substitutes.size(), 8);
 }

@@ -77,7 +77,7 @@ class Planner {
   }
 
   const RepairView& view_;
-  const Takers takers_;
+  const CopyTargets takers_;
   Bookings bookings_;
   FamilyTargets family_targets_{view_};
   std::set<CubeKey> busy_cubes_;

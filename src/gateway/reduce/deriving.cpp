@@ -95,14 +95,14 @@ class Deriver {
 
   Async<> make(CubeId cube) {
     const std::vector<BlockId> blocks = cubes_.blocks_of(cube);
-    const std::optional<Replicas> wished = co_await holders_for(cube);
-    if (!wished) co_return;
+    const std::optional<Replicas> preferred = co_await holders_for(cube);
+    if (!preferred) co_return;
     const auto order = std::make_shared<CubeOrder>();
     order->message = co_await message_for(blocks.front());
     order->bytes = blocks.size() * block_bytes(target_.geometry());
     const auto writer =
         std::make_shared<ReplicaWriter>(context_, std::bind_front(derive_on, std::ref(context_.roster), order),
-                                        order->bytes, *wished, seed_of(target_.key(), cube));
+                                        order->bytes, *preferred, seed_of(target_.key(), cube));
     try {
       co_await writer->spread();
     } catch (const Fault& fault) {
@@ -128,7 +128,7 @@ class Deriver {
     const BlockTable table = co_await context_.block_table(target_.dataset, target_.timestep);
     if (std::ranges::all_of(cubes_.blocks_of(cube), [&](BlockId block) { return is_saved(table.replicas()[block]); }))
       co_return std::nullopt;
-    co_return layout->wished_replicas(table, cubes_, cube);
+    co_return layout->preferred_replicas(table, cubes_, cube);
   }
 
   Async<wire::DeriveBlocks> message_for(BlockId corner) {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "gateway/repair/audit.h"
-#include "gateway/repair/setbacks.h"
+#include "gateway/repair/retry_delays.h"
 
 namespace dlvr {
 
@@ -46,8 +46,8 @@ class Auditor {
   std::map<HolderId, Time> keep_until_;
   std::map<HolderId, uint64_t> unrecorded_;
   boost::container::flat_set<HolderId> checking_, checked_;
-  Setbacks<HolderId> failed_;  // Each try raises a fence, which holds up commits.
-  Time quiet_until_;           // No audit begins before then.
+  RetryDelays<HolderId> failed_;  // Each try raises a fence, which holds up commits.
+  Time quiet_until_;              // No audit begins before then.
   Time next_recheck_;
   size_t deleted_datasets_ = 0;
   Revision recovered_ = 0;

@@ -7,7 +7,7 @@
 #include "gateway/placement/copy_progress.h"
 #include "gateway/repair/absences.h"
 #include "gateway/repair/auditor.h"
-#include "gateway/repair/setbacks.h"
+#include "gateway/repair/retry_delays.h"
 
 namespace dlvr {
 
@@ -40,8 +40,8 @@ class Director {
   std::set<HolderId> filling_;
   Absences absences_;
   Revision office_ = 0;  // The director_revision for which those three were taken over.
-  Setbacks<HolderId> failed_targets_;
-  Setbacks<CubeKey> failed_cubes_;
+  RetryDelays<HolderId> failed_targets_;
+  RetryDelays<CubeKey> failed_cubes_;
   std::map<CubeKey, HolderId> last_targets_;  // Of failed_cubes_.
   bool has_news_ = false;                     // Since the last plan began.
   Signal news_;

@@ -113,7 +113,7 @@ bool BrickReader::is_worth_keeping(const Fetch& fetch) const {
 }
 
 TileSelection BrickReader::choose(const Job& job, const Fetch& fetch, const TileIndex& index) {
-  if (job.is_wish) return index.everything();
+  if (job.is_prefetch) return index.everything();
   const Task& task = job.task;
   return chooser_for(job, fetch)
       ->choose(index, fetch.key.level, blocks_drawn(job, fetch.key),
@@ -159,7 +159,7 @@ FetchState BrickReader::look_up(const Job& job, Fetch& fetch) {
       return covers(decoded.depths, choose(job, fetch, *decoded.index)) &&
              chooser_for(job, fetch)->usable(*decoded.index, fetch.key.level, decoded.depths) == decoded.depths;
     };
-    if (fits(job, fetch.key, *decoded.index) && (decoded.is_whole || (!job.is_wish && serves())))
+    if (fits(job, fetch.key, *decoded.index) && (decoded.is_whole || (!job.is_prefetch && serves())))
       held->brick = decoded.brick;
   }
   if (!held->brick) take_from_cache(job, fetch, *held);

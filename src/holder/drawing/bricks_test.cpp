@@ -105,18 +105,18 @@ TEST_F(BrickReaderTest, AHotSmallBrickStaysDecodedUntilAViewNeedsMoreOfIt) {
   EXPECT_NEAR(use(above(0.5), 1)->voxels.at({5, 6, 7}), value_at({5, 6, 7}), 1e-2);
 }
 
-TEST_F(BrickReaderTest, AHotLargeBrickIsDecodedWholeOnlyByAWishAndThenServesEveryView) {
+TEST_F(BrickReaderTest, AHotLargeBrickIsDecodedWholeOnlyByAPrefetchAndThenServesEveryView) {
   use(above(4.1));
-  EXPECT_EQ(fetcher.next_wish(), nullptr);
+  EXPECT_EQ(fetcher.next_prefetch(), nullptr);
   for (int n = 0; n < 10; ++n) use(above(4.1));
   EXPECT_EQ(cache.used_bytes(BrickForm::decoded), 0);
-  const std::shared_ptr<Job> wish = fetcher.next_wish();
-  ASSERT_NE(wish, nullptr);
-  EXPECT_EQ(read(wish), std::nullopt);
+  const std::shared_ptr<Job> prefetch = fetcher.next_prefetch();
+  ASSERT_NE(prefetch, nullptr);
+  EXPECT_EQ(read(prefetch), std::nullopt);
   const std::shared_ptr<const Brick> kept = use(above(4.1));
   EXPECT_EQ(use(above(0.5, 100)), kept);
   EXPECT_EQ(kept->voxels.at({5, 6, 7}), value_at({5, 6, 7}));
-  EXPECT_EQ(fetcher.next_wish(), nullptr);
+  EXPECT_EQ(fetcher.next_prefetch(), nullptr);
 }
 
 TEST_F(BrickReaderTest, ALargeBrickIsKeptAtOnceWhenNoSpareMemoryIsLeftForIt) {

@@ -213,7 +213,7 @@ void DrawService::warm(std::vector<RegionKey> regions) {
   std::ranges::stable_sort(regions, std::greater(), &RegionKey::finest);
   draw_threads_.with_queue([&](DrawQueue& queue) {
     for (const RegionKey& region : regions) {
-      if (const std::optional<Geometry> geometry = store_.geometry_of(region)) queue.wish_for(*geometry, region);
+      if (const std::optional<Geometry> geometry = store_.geometry_of(region)) queue.prefetch_region(*geometry, region);
     }
   });
 }

@@ -345,9 +345,9 @@ std::pair<std::shared_ptr<Job>, Fetch*> DrawQueue::next_fetch() {
     bytes_ahead += entry.bytes_read;
   }
   if (auto ahead = fetcher_.next_ahead(); ahead.first || !entries_.empty()) return ahead;
-  const std::shared_ptr<Job> wish = fetcher_.next_wish();
-  if (!wish || !fetcher_.can_start(wish->fetches.front())) return {};
-  return {wish, &wish->fetches.front()};
+  const std::shared_ptr<Job> prefetch = fetcher_.next_prefetch();
+  if (!prefetch || !fetcher_.can_start(prefetch->fetches.front())) return {};
+  return {prefetch, &prefetch->fetches.front()};
 }
 
 ReadStep DrawQueue::start_read() {

@@ -82,7 +82,9 @@ class DrawQueue {
   void add(Requester requester, Order order, Time now);
   // Leaves that to the next decline_late, for orders that come thick and fast.
   void enqueue(Requester requester, Order order, Time now);
-  void wish_for(const Geometry& geometry, const RegionKey& region) { fetcher_.wish_for(geometry, region); }
+  void prefetch_region(const Geometry& geometry, const RegionKey& region) {
+    fetcher_.prefetch_region(geometry, region);
+  }
 
   // The jobs with lenders that have come since the last call. Each waits for finish_loan, and is handed back if that
   // brings nothing.

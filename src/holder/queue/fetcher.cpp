@@ -17,7 +17,7 @@ constexpr double kGuessedShareRead = 0.3;
 // A call to the system takes as much of the processor as this many bytes. Tiny reads would otherwise seem slow.
 constexpr double kBytesPerCall = 64 << 10;
 
-constexpr size_t kMostUsedWishes = 32, kMostJobsAhead = 1024;
+constexpr size_t kMostUsedPrefetches = 32, kMostJobsAhead = 1024;
 
 int class_of(const Fetch& fetch) { return read_class(fetch.key.region, fetch.key.level); }
 
@@ -41,7 +41,7 @@ void Fetcher::provide_for(Job& job) {
   for_each_brick(*job.subject, job.task, [&](size_t offset, const BrickKey& key, bool is_new) {
     if (!is_new) return;
     Fetch& fetch = job.fetches.emplace_back(key, brick_bytes(job.subject->geometry, key), is_of_colours(job, offset));
-    if (!job.is_wish) cache_.note_use(key);
+    if (!job.is_prefetch) cache_.note_use(key);
     fetch.state = look_up_ ? look_up_(job, fetch) : cache_.find(key, BrickForm::coded) ? FetchState{0} : FetchState{};
     fetch.was_cached = fetch.state.bytes_left.has_value();
     if (!fetch.was_cached) {
@@ -49,8 +49,8 @@ void Fetcher::provide_for(Job& job) {
       fetch.state.decoded_bytes =
           fetch.brick_bytes * (unknown.fetches > 0 ? unknown.decoded_bytes / unknown.brick_bytes : 1);
     }
-    if (fetch.state.is_loaded() && !job.is_wish) tally(fetch);
-    if (fetch.state.is_worth_keeping && !job.is_wish) wish_to_keep(job.subject->geometry, key);
+    if (fetch.state.is_loaded() && !job.is_prefetch) tally(fetch);
+    if (fetch.state.is_worth_keeping && !job.is_prefetch) prefetch_used(job.subject->geometry, key);
   });
 }
 
@@ -63,39 +63,39 @@ void Fetcher::tally(const Fetch& fetch) {
   ++(fetch.bytes_read > 0 ? totals_.misses : totals_.hits);
 }
 
-void Fetcher::wish_for(const Geometry& geometry, const RegionKey& region) {
-  wishes_.push_back({geometry, brick_of(region, kCoarsest)});
+void Fetcher::prefetch_region(const Geometry& geometry, const RegionKey& region) {
+  prefetches_.push_back({geometry, brick_of(region, kCoarsest)});
 }
 
-void Fetcher::wish_to_keep(const Geometry& geometry, const BrickKey& key) {
-  std::erase_if(used_, [&](const Wish& wish) { return wish.key == key; });
+void Fetcher::prefetch_used(const Geometry& geometry, const BrickKey& key) {
+  std::erase_if(used_, [&](const Prefetch& prefetch) { return prefetch.key == key; });
   used_.push_front({geometry, key, true});
-  if (used_.size() > kMostUsedWishes) used_.pop_back();
+  if (used_.size() > kMostUsedPrefetches) used_.pop_back();
 }
 
-void Fetcher::begin(const Wish& wish) {
-  const auto& [geometry, key, decodes] = wish;
-  wished_ = std::make_shared<Job>();
-  wished_->is_wish = true;
-  wished_->keeps_decoded = decodes;
-  wished_->subject = std::make_shared<const Subject>(key.of, geometry, View(), key.fingerprint);
-  wished_->task = {.blocks = IndexBox::of(geometry.block_at(key.corner)),
-                   .levels = std::make_shared<const std::vector<Level>>(1, key.level),
-                   .region = key.region,
-                   .fingerprints = {key.fingerprint}};
-  provide_for(*wished_);
-  if (wished_->fetches.front().state.is_loaded()) wished_.reset();
+void Fetcher::begin(const Prefetch& prefetch) {
+  const auto& [geometry, key, decodes] = prefetch;
+  prefetching_ = std::make_shared<Job>();
+  prefetching_->is_prefetch = true;
+  prefetching_->keeps_decoded = decodes;
+  prefetching_->subject = std::make_shared<const Subject>(key.of, geometry, View(), key.fingerprint);
+  prefetching_->task = {.blocks = IndexBox::of(geometry.block_at(key.corner)),
+                        .levels = std::make_shared<const std::vector<Level>>(1, key.level),
+                        .region = key.region,
+                        .fingerprints = {key.fingerprint}};
+  provide_for(*prefetching_);
+  if (prefetching_->fetches.front().state.is_loaded()) prefetching_.reset();
 }
 
-std::shared_ptr<Job> Fetcher::next_wish() {
-  for (; !wished_ && !used_.empty(); used_.pop_front()) begin(used_.front());
-  for (; !wished_ && !wishes_.empty(); wishes_.pop_front()) {
+std::shared_ptr<Job> Fetcher::next_prefetch() {
+  for (; !prefetching_ && !used_.empty(); used_.pop_front()) begin(used_.front());
+  for (; !prefetching_ && !prefetches_.empty(); prefetches_.pop_front()) {
     if (cache_.used_bytes() >= cache_.limit_bytes() / 2) continue;
-    const Wish wish = wishes_.front();
-    begin(wish);
-    if (!wish.decodes) wishes_.push_back({wish.geometry, wish.key, true});
+    const Prefetch prefetch = prefetches_.front();
+    begin(prefetch);
+    if (!prefetch.decodes) prefetches_.push_back({prefetch.geometry, prefetch.key, true});
   }
-  return wished_;
+  return prefetching_;
 }
 
 void Fetcher::read_ahead(Requester requester, Order order, Time now) {
@@ -156,14 +156,14 @@ void Fetcher::finish(const ReadStep& step, double speed, Time now) {
     }
     fetch.state = step.state;
     fetch.bytes_read += step.bytes;
-    if (fetch.state.is_loaded() && !step.job->is_wish) tally(fetch);
+    if (fetch.state.is_loaded() && !step.job->is_prefetch) tally(fetch);
     if (speed > 0) cache_.set_decoding_cost(decoding_.per_byte() / speed / seconds_per_byte(speed));
   }
   if (!ahead_.empty() && step.job == ahead_.front().job) {
     totals_.bytes_ahead += step.bytes;
     if (step.failure) ahead_.pop_front();
   }
-  if ((step.failure || fetch.state.is_loaded()) && step.job == wished_) wished_.reset();
+  if ((step.failure || fetch.state.is_loaded()) && step.job == prefetching_) prefetching_.reset();
 }
 
 void Fetcher::decoded(double bytes, double effort) { decoding_.add(bytes, effort); }

@@ -43,9 +43,9 @@ class Fetcher {
 
   // Has the region's coarsest level read when nothing else is wanted, and after all such regions decoded, if there is
   // room then. Large bricks that tasks have used go before those.
-  void wish_for(const Geometry& geometry, const RegionKey& region);
+  void prefetch_region(const Geometry& geometry, const RegionKey& region);
   // The first of those that is still worth reading, or null.
-  std::shared_ptr<Job> next_wish();
+  std::shared_ptr<Job> next_prefetch();
 
   // See Order::reads_ahead.
   void read_ahead(Requester requester, Order order, Time now);
@@ -86,7 +86,7 @@ class Fetcher {
     Tally unknown;  // Those of which the cache had nothing.
   };
 
-  struct Wish {
+  struct Prefetch {
     Geometry geometry;
     BrickKey key;
     bool decodes = false;
@@ -97,16 +97,16 @@ class Fetcher {
     Time until;
   };
 
-  void wish_to_keep(const Geometry& geometry, const BrickKey& key);
-  void begin(const Wish& wish);
+  void prefetch_used(const Geometry& geometry, const BrickKey& key);
+  void begin(const Prefetch& prefetch);
   double bytes_left(const Fetch& fetch) const;
   void tally(const Fetch& fetch);
 
   BrickCache& cache_;
   LookUp look_up_;
   std::set<BrickKey> running_;
-  std::deque<Wish> wishes_, used_;  // The next first.
-  std::shared_ptr<Job> wished_;
+  std::deque<Prefetch> prefetches_, used_;  // The next first.
+  std::shared_ptr<Job> prefetching_;
   std::deque<Ahead> ahead_;
   DiskMeter disk_;
   BrickKey last_read_;

@@ -48,7 +48,7 @@ struct Job {
   std::shared_ptr<const Subject> subject;
   Task task;
   std::vector<Fetch> fetches;  // In the order of for_each_brick. All are loaded before any of it is drawn.
-  bool is_wish = false;        // It has no view, and only reads its bricks whole.
+  bool is_prefetch = false;    // It has no view, and only reads its bricks whole.
   bool keeps_decoded = false;  // Such a job also decodes its brick for the cache, if that is worth keeping.
   MakeBricks borrowed;         // If the task has lenders, it waits for this, and reads nothing.
   std::atomic<bool> cancelled = false;

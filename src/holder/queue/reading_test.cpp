@@ -264,9 +264,9 @@ TEST_F(ReadingTest, ADiskShowsAtOnceBehindManyReadsFromTheSystemsCache) {
   EXPECT_GT(queue.load().read_backlog_s.back(), 0.2);
 }
 
-TEST_F(ReadingTest, WishesComeAfterTasksAndFillAtMostAboutHalfOfTheBrickCache) {
+TEST_F(ReadingTest, PrefetchesComeAfterTasksAndFillAtMostAboutHalfOfTheBrickCache) {
   const auto region = [](BlockId n) { return RegionKey{{0, n}, kCoarsest, 0}; };
-  for (BlockId n = 0; n < 20; ++n) queue.wish_for(kGeometry, region(n));
+  for (BlockId n = 0; n < 20; ++n) queue.prefetch_region(kGeometry, region(n));
   read_step();
   add(1, 1);
   while (!queue.has_work()) read_step();

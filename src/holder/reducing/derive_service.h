@@ -4,7 +4,7 @@
 
 #include "common/node/node.h"
 #include "common/protocol/derivation.pb.h"
-#include "holder/reducing/memory_turns.h"
+#include "holder/reducing/memory_limiter.h"
 #include "holder/store/store.h"
 
 namespace dlvr {
@@ -22,7 +22,7 @@ class DeriveService {
   Node& node_;
   Store& store_;
   const Pace pace_;
-  MemoryTurns memory_;
+  MemoryLimiter memory_;
   std::optional<asio::thread_pool> threads_;  // Most holders never need them.
 };
 

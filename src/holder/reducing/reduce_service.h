@@ -7,7 +7,7 @@
 #include "common/node/node.h"
 #include "common/protocol/reduction.pb.h"
 #include "holder/reducing/local_batch.h"
-#include "holder/reducing/memory_turns.h"
+#include "holder/reducing/memory_limiter.h"
 
 namespace dlvr {
 
@@ -42,7 +42,7 @@ class ReduceService {
   std::map<Name, Entry> entries_;
   bool is_tidying_ = false;
   ScanBuffers buffers_;
-  MemoryTurns fetching_;
+  MemoryLimiter fetching_;
   std::map<std::string, Time> passed_over_;   // Peers, by name.
   std::optional<asio::thread_pool> threads_;  // Most holders never need them.
 };

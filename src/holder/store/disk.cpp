@@ -176,17 +176,17 @@ class PosixDisk final : public Disk {
     if (std::exchange(sync_failed_, true)) throw std::system_error(EIO, std::generic_category(), "an earlier sync");
     folder_.sync();
     sync_failed_ = false;
-    if (whereabouts() != Whereabouts::in_place) throw std::system_error(ESTALE, std::generic_category(), dir_.string());
+    if (path_state() != PathState::in_place) throw std::system_error(ESTALE, std::generic_category(), dir_.string());
   }
 
-  Whereabouts whereabouts() override {
+  PathState path_state() override {
     const std::optional<struct stat> now = status_if_any(dir_);
-    if (now && now->st_dev == opened_.st_dev && now->st_ino == opened_.st_ino) return Whereabouts::in_place;
+    if (now && now->st_dev == opened_.st_dev && now->st_ino == opened_.st_ino) return PathState::in_place;
     // A disk may be mounted anywhere along the path, and need not have the rest of it.
     std::optional<struct stat> nearest = now;
     for (fs::path path = dir_; !nearest;) nearest = status_if_any(path = path.parent_path());
-    if (nearest->st_dev == opened_.st_dev) return now ? Whereabouts::replaced : Whereabouts::gone;
-    return devices_above_.contains(nearest->st_dev) ? Whereabouts::unmounted : Whereabouts::replaced;
+    if (nearest->st_dev == opened_.st_dev) return now ? PathState::replaced : PathState::gone;
+    return devices_above_.contains(nearest->st_dev) ? PathState::unmounted : PathState::replaced;
   }
 
   uint64_t oldest_call() const override { return calls_.oldest(); }

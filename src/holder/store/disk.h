@@ -33,7 +33,7 @@ class File {
 enum class OpenMode { read, update, create };
 
 // What the path that a folder was opened by leads to now.
-enum class Whereabouts {
+enum class PathState {
   in_place,
   gone,       // No folder.
   unmounted,  // The folder underneath the disk's mount point.
@@ -53,7 +53,7 @@ class Disk {
   virtual void sync_names() = 0;
   virtual uint64_t free_bytes() = 0;
 
-  virtual Whereabouts whereabouts() = 0;
+  virtual PathState path_state() = 0;
   // Calls to the system are numbered from 1. This is the first that has not returned, or 0. It never blocks.
   virtual uint64_t oldest_call() const = 0;
 };

@@ -58,10 +58,10 @@ Async<> DiskWatch::time_calls_forever() {
 
 std::string DiskWatch::examine() {
   try {
-    const Whereabouts whereabouts = store_.disk().whereabouts();
-    if (whereabouts == Whereabouts::gone) return "the data folder has gone";
-    if (whereabouts == Whereabouts::unmounted) return "the data folder's disk is no longer mounted";
-    const bool is_replaced = whereabouts == Whereabouts::replaced;
+    const PathState path_state = store_.disk().path_state();
+    if (path_state == PathState::gone) return "the data folder has gone";
+    if (path_state == PathState::unmounted) return "the data folder's disk is no longer mounted";
+    const bool is_replaced = path_state == PathState::replaced;
     if (!store_.folder().has_its_identity() || (is_replaced && store_.usage().block_bytes == 0)) {
       return start_again_when_quiet(is_replaced);
     }

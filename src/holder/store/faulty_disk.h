@@ -85,7 +85,7 @@ class FaultyDisk final : public Disk {
   }
 
   uint64_t free_bytes() override { return reported_free_bytes; }
-  Whereabouts whereabouts() override { return Whereabouts::in_place; }
+  PathState path_state() override { return PathState::in_place; }
   uint64_t oldest_call() const override { return 0; }
 
  private:

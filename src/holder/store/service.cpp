@@ -11,7 +11,7 @@
 #include "holder/store/copier.h"
 #include "holder/store/cut_service.h"
 #include "holder/store/evidence_service.h"
-#include "holder/store/loader_pulse.h"
+#include "holder/store/loader_heartbeat.h"
 #include "holder/store/lost_token_notes.h"
 #include "holder/store/revocation_board.h"
 #include "holder/store/scrub.h"
@@ -40,9 +40,9 @@ class StorageService::Parts {
         store_(store),
         grants_(node.endpoint()),
         writers_(node.endpoint()),
-        pulse_(node.endpoint()),
+        heartbeat_(node.endpoint()),
         cutter_(store, pace),
-        workers_(store, pulse_.counting(std::move(pace))),
+        workers_(store, heartbeat_.counting(std::move(pace))),
         copier_(node.endpoint(), workers_),
         evidence_(node, workers_),
         lost_tokens_(node, workers_, writers_),
@@ -102,7 +102,7 @@ class StorageService::Parts {
     const std::shared_ptr<void> dequeue(nullptr, [&](void*) { queued_put_bytes_ -= call.attachment.size(); });
     const auto work = [&] { put_blocks(store_, call.message, call.attachment.bytes(), workers_.pace); };
     co_await workers_.write(work);
-    pulse_.note_stored();
+    heartbeat_.note_stored();
     co_return stored();
   }
 
@@ -203,7 +203,7 @@ class StorageService::Parts {
   Store& store_;
   GrantChecker grants_;
   WriterLists writers_;
-  LoaderPulse pulse_;
+  LoaderHeartbeat heartbeat_;
   CutService cutter_;
   StorageWorkers workers_;
   Copier copier_;

@@ -78,9 +78,9 @@ TEST_F(RealDiskTest, AcknowledgesNothingOnceAnotherFolderHasItsPathButStillReads
   Store hidden(StoreOptions{dir / "data"});
   before.put_in(hidden);
   std::filesystem::rename(dir / "data", dir / "hidden");
-  EXPECT_EQ(hidden.disk().whereabouts(), Whereabouts::gone);
+  EXPECT_EQ(hidden.disk().path_state(), PathState::gone);
   std::filesystem::create_directory(dir / "data");
-  EXPECT_EQ(hidden.disk().whereabouts(), Whereabouts::replaced);
+  EXPECT_EQ(hidden.disk().path_state(), PathState::replaced);
   EXPECT_THAT([&] { after.put_in(hidden); }, fails_with("disk_failed"));
   for (const BlockKey& key : before.keys) expect_whole(hidden, key);
 }

@@ -47,14 +47,14 @@ struct Route {
     kScattered = 64,
     kMoreCuts = 128,  // The next station is a cut too, and some lanes may come to that one first.
   };
-  // Above the flags, a station holds the axis of a cut, its beam, and its berth.
-  static constexpr int kAxisShift = 8, kBeamShift = 10, kBerthShift = 15;
+  // Above the flags, a station holds the axis of a cut, its beam, and its slot.
+  static constexpr int kAxisShift = 8, kBeamShift = 10, kSlotShift = 15;
 
   int32_t stations[kMaxStations];
   uint8_t flags[kMaxStations];
   int count = 0;
 
-  // Berth n says when and where whole station n samples. Its cuts share berth kMaxWholes + n.
+  // Slot n says when and where whole station n samples. Its cuts share slot kMaxWholes + n.
   float time[2 * kMaxWholes];
   int32_t window[2 * kMaxWholes];   // The offset of the first voxel to load,
   float corner[3][2 * kMaxWholes];  // and its position.
@@ -68,7 +68,7 @@ struct Station {
 
   int64_t axis() const { return bits >> Route::kAxisShift & 3; }
   int64_t beam() const { return bits >> Route::kBeamShift & (Route::kMaxBeams - 1); }
-  int64_t berth() const { return bits >> Route::kBerthShift; }
+  int64_t slot() const { return bits >> Route::kSlotShift; }
 };
 
 // Some stations of a route on their way to being light. There are few enough that a set of them is one word, and that

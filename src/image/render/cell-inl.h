@@ -35,13 +35,13 @@ DLVR_PASS void sample_in_cells(const Sampling sampling, uint64_t chosen, Batch<k
   const Grid& grid = sampling.grid;
   const Route& route = sampling.stations.route;
   for_each_bit(chosen, [&](int64_t station) {
-    const int64_t berth = sampling.stations[station].berth();
-    const float* first = grid.values + route.window[berth];
+    const int64_t slot = sampling.stations[station].slot();
+    const float* first = grid.values + route.window[slot];
     Floats terms[8], corner[3];
     unrolled<8>([&](int n) { terms[n] = splat(first[n % 2 + n / 2 % 2 * grid.row + n / 4 * grid.plane]); });
     take_differences(terms);
     terms[0] -= splat(sampling.centre);
-    unrolled<3>([&](int axis) { corner[axis] = splat(route.corner[axis][berth]); });
+    unrolled<3>([&](int axis) { corner[axis] = splat(route.corner[axis][slot]); });
     sample_beam(sampling, station, batch, [&](const Position& position, int) {
       const auto [x, y, z] = position.along;
       return trilinear([&](int n) { return terms[n]; }, x - corner[0], y - corner[1], z - corner[2]);
@@ -106,12 +106,12 @@ template <int kPackets>
 DLVR_PASS void sample_around_voxels(const Sampling sampling, uint64_t chosen, Batch<kPackets>& batch) {
   const Route& route = sampling.stations.route;
   for_each_bit(chosen, [&](int64_t station) {
-    const int64_t berth = sampling.stations[station].berth();
-    const float* first = sampling.grid.values + route.window[berth];
+    const int64_t slot = sampling.stations[station].slot();
+    const float* first = sampling.grid.values + route.window[slot];
     sampling.grid.prefetch_below(first);
     const Octants octants(sampling.grid, first, sampling.centre);
     Floats middle[3];
-    unrolled<3>([&](int axis) { middle[axis] = splat(route.corner[axis][berth]) + splat(1); });
+    unrolled<3>([&](int axis) { middle[axis] = splat(route.corner[axis][slot]) + splat(1); });
     sample_beam(sampling, station, batch, [&](const Position& position, int) {
       const auto [x, y, z] = position.along;
       return octants.sample(x - middle[0], y - middle[1], z - middle[2]);

@@ -134,7 +134,7 @@ class BoxPainter {
   void prefetch_voxels(int first_station, int end_station) const {
     const Grid& grid = site_.grid;
     for (int n = first_station; kSharesVoxels && n < end_station; ++n) {
-      const float* window = grid.values + scratch_.route.window[Station{scratch_.route.stations[n]}.berth()];
+      const float* window = grid.values + scratch_.route.window[Station{scratch_.route.stations[n]}.slot()];
       unrolled<4>([&](int corner) {
         const int y = corner % 2, z = corner / 2;
         __builtin_prefetch(window + 2 * ((y ^ z) + y * grid.row + z * grid.plane));

@@ -11,7 +11,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// Whole stations of one leg of a bundle. Each has Route's kStepEnd flag and its beam, and in the place of a berth the
+// Whole stations of one leg of a bundle. Each has Route's kStepEnd flag and its beam, and in the place of a slot the
 // number of steps since the leg began.
 struct Candidates {
   static constexpr int kRoom = (kLanes + 1) * (Route::kMaxLegSteps + 1);
@@ -28,7 +28,7 @@ class BeamLanes {
   inline BeamLanes(const Site& site, const Bundle& bundle, Floats first_times, Ints ids)
       : site_(site),
         beam_(hn::IndicesFromVec(kFloats, hn::ShiftRight<Route::kBeamShift>(ids) & splat_int(kLanes - 1))),
-        time(pick(first_times) + hn::ConvertTo(kFloats, hn::ShiftRight<Route::kBerthShift>(ids))),
+        time(pick(first_times) + hn::ConvertTo(kFloats, hn::ShiftRight<Route::kSlotShift>(ids))),
         first_entry(pick(bundle.first_entry)),
         last_exit(pick(bundle.last_exit)) {
     unrolled<3>([&](int axis) {
@@ -108,14 +108,14 @@ inline void list_candidates(Ints station_counts, int first_beam, Candidates& can
   store(station_counts, counts);
   const int most = hn::GetLane(hn::MaxOfLanes(kInts, station_counts));
   const Ints places = hn::Iota(kInts, 0);
-  Ints first_ids = hn::ShiftLeft<Route::kBerthShift>(places) + splat_int(first_beam << Route::kBeamShift);
+  Ints first_ids = hn::ShiftLeft<Route::kSlotShift>(places) + splat_int(first_beam << Route::kBeamShift);
   const Ints step_ends = bits_if(places > hn::Zero(kInts), Route::kStepEnd);
   int32_t* next = candidates.ids;
   for (const int count : counts) {
     // The same number of turns for each beam is cheaper than a wrong guess. The next one overwrites the excess.
     store(first_ids | step_ends, next);
     Ints ids = first_ids | splat_int(Route::kStepEnd);
-    for (int n = kLanes; n < most; n += kLanes) store(ids += splat_int(kLanes << Route::kBerthShift), next + n);
+    for (int n = kLanes; n < most; n += kLanes) store(ids += splat_int(kLanes << Route::kSlotShift), next + n);
     next += count;
     first_ids += splat_int(1 << Route::kBeamShift);
   }

@@ -18,13 +18,13 @@ DLVR_PASS void time_stations(float scale, const Packet* packets, const Crossing*
   const Route& route = stations.route;
   const uint64_t cuts = stations.with(Route::kCut);
   for_each_bit(stations.all() & ~cuts, [&](int64_t n) {
-    const Floats time = splat(route.time[stations[n].berth()]);
+    const Floats time = splat(route.time[stations[n].slot()]);
     unrolled<kPackets>([&](int packet) { store(time, batch[n].times[packet]); });
   });
   for_each_bit(cuts, [&](int64_t n) {
     const Station station = stations[n];
-    const int64_t whole = station.berth() - Route::kMaxWholes, axis = station.axis();
-    const Floats from = splat(route.time[station.berth()]), until = splat(route.cut_until[whole]);
+    const int64_t whole = station.slot() - Route::kMaxWholes, axis = station.axis();
+    const Floats from = splat(route.time[station.slot()]), until = splat(route.cut_until[whole]);
     const Floats face = splat(route.cut_face[axis][whole]);
     const Packet* beam = packets + station.beam() * kPackets;
     unrolled<kPackets>([&](int packet) {

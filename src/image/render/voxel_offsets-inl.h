@@ -1,9 +1,9 @@
 // Where whole stations' voxels lie, and which cuts come before them. Here each lane is a whole station.
-#if defined(DLVR_RENDER_BERTHING_INL_H) == defined(HWY_TARGET_TOGGLE)
-#ifdef DLVR_RENDER_BERTHING_INL_H
-#undef DLVR_RENDER_BERTHING_INL_H
+#if defined(DLVR_RENDER_VOXEL_OFFSETS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef DLVR_RENDER_VOXEL_OFFSETS_INL_H
+#undef DLVR_RENDER_VOXEL_OFFSETS_INL_H
 #else
-#define DLVR_RENDER_BERTHING_INL_H
+#define DLVR_RENDER_VOXEL_OFFSETS_INL_H
 #endif
 
 #include "image/render/planning-inl.h"
@@ -17,7 +17,7 @@ constexpr float kCutSlack = 2e-3f;
 // Fills in where the voxels lie for samples between two times, and returns the flags for that.
 template <int kPackets>
 inline Ints place_window(const Site& site, const Bundle& bundle, const BeamLanes& beam, Floats from, Floats until,
-                         int berth, Route& route) {
+                         int slot, Route& route) {
   const Floats first_exit = beam.pick(bundle.first_exit), one = splat(1);
   const Ints rim = bits_if(hn::Or(from<beam.pick(bundle.all_inside_from), until> first_exit), Route::kAtRim);
   if constexpr (!kSharesVoxels) return rim | splat_int(Route::kScattered);
@@ -31,10 +31,9 @@ inline Ints place_window(const Site& site, const Bundle& bundle, const BeamLanes
   Ints corner[3];
   unrolled<3>([&](int axis) {
     corner[axis] = hn::Min(first[axis], splat_int(site.size[axis]) - (axis == 2 ? least_side : side));
-    store(hn::ConvertTo(kFloats, corner[axis]), route.corner[axis] + berth);
+    store(hn::ConvertTo(kFloats, corner[axis]), route.corner[axis] + slot);
   });
-  store(corner[0] + corner[1] * splat_int(site.grid.row) + corner[2] * splat_int(site.grid.plane),
-        route.window + berth);
+  store(corner[0] + corner[1] * splat_int(site.grid.row) + corner[2] * splat_int(site.grid.plane), route.window + slot);
   const Ints near = hn::IfThenElse(in_cell, splat_int(Route::kInCell), splat_int(Route::kAroundVoxel));
   Ints wide = splat_int(Route::kScattered);
   if constexpr (kHasWindows) {
@@ -125,8 +124,8 @@ inline int32_t* list_in_order(const Unlisted& unlisted, int count, int32_t* next
 
 // Adds the candidates to the route, with their cuts.
 template <int kPackets, bool kCuts>
-DLVR_PASS void berth_stations(const Site site, const Bundle& bundle, Floats first_times, const Candidates& candidates,
-                              Route& route) {
+DLVR_PASS void locate_stations(const Site site, const Bundle& bundle, Floats first_times, const Candidates& candidates,
+                               Route& route) {
   Unlisted unlisted;
   const int count = candidates.count, first_whole = route.wholes;
   int32_t* next = route.stations + route.count;
@@ -135,17 +134,17 @@ DLVR_PASS void berth_stations(const Site site, const Bundle& bundle, Floats firs
     const Ints ids = load(candidates.ids + n);
     const BeamLanes beam(site, bundle, first_times, ids);
     const Ints station =
-        (ids & splat_int((1 << Route::kBerthShift) - 1)) | hn::ShiftLeft<Route::kBerthShift>(hn::Iota(kInts, whole));
+        (ids & splat_int((1 << Route::kSlotShift) - 1)) | hn::ShiftLeft<Route::kSlotShift>(hn::Iota(kInts, whole));
     store(beam.time, route.time + whole);
     store(station | place_window<kPackets>(site, bundle, beam, beam.time, beam.time, whole, route),
           (kCuts ? unlisted.wholes : next) + n);
     if constexpr (kCuts) {
       const Mask step_ends = hn::RebindMask(kFloats, hn::TestBit(ids, splat_int(Route::kStepEnd)));
       const Cuts cuts = find_cuts(site, beam, step_ends, whole, route);
-      const int berth = Route::kMaxWholes + whole;
-      store(cuts.from, route.time + berth), store(cuts.until, route.cut_until + whole);
-      const Ints flags = place_window<kPackets>(site, bundle, beam, cuts.from, cuts.until, berth, route);
-      store((station | flags) + splat_int(Route::kMaxWholes << Route::kBerthShift | Route::kCut), unlisted.cuts + n);
+      const int slot = Route::kMaxWholes + whole;
+      store(cuts.from, route.time + slot), store(cuts.until, route.cut_until + whole);
+      const Ints flags = place_window<kPackets>(site, bundle, beam, cuts.from, cuts.until, slot, route);
+      store((station | flags) + splat_int(Route::kMaxWholes << Route::kSlotShift | Route::kCut), unlisted.cuts + n);
       store(cuts.axes, unlisted.present + n);
     }
   }
@@ -164,8 +163,8 @@ inline Mask plan_leg(const Site& site, const Bundle& bundle, Mask open, int leg,
   list_candidates(whole_part(hn::IfThenElseZero(open, clamp(steps, splat(0), splat(leg_steps)) + splat(1))), first_beam,
                   candidates);
   if (site.occupancy) skip_clear_steps(site, bundle, first_times, candidates);
-  (site.has_inner_faces() ? berth_stations<kPackets, true> : berth_stations<kPackets, false>)(site, bundle, first_times,
-                                                                                              candidates, route);
+  (site.has_inner_faces() ? locate_stations<kPackets, true>
+                          : locate_stations<kPackets, false>)(site, bundle, first_times, candidates, route);
   return hn::And(open, steps > splat(leg_steps));
 }
 

@@ -50,11 +50,11 @@ DLVR_PASS void sample_through_windows(const Sampling sampling, uint64_t chosen, 
     return hn::MulAdd(z, splat(kWindowSide * kWindowSide), hn::MulAdd(y, splat(kWindowSide), x));
   };
   for_each_bit(chosen, [&](int64_t station) {
-    const int64_t berth = sampling.stations[station].berth();
-    const float* first = sampling.grid.values + route.window[berth];
+    const int64_t slot = sampling.stations[station].slot();
+    const float* first = sampling.grid.values + route.window[slot];
     sampling.grid.prefetch_below(first);
     const Window<kDeep> window{sampling.grid, first};
-    const auto corner = [&](int axis) { return splat(route.corner[axis][berth]); };
+    const auto corner = [&](int axis) { return splat(route.corner[axis][slot]); };
     // Floats from 2^23 to 2^24 count in their lowest bit.
     const Floats bias = splat(3 << 22) - place_of(corner(0), corner(1), corner(2));
     sample_beam(sampling, station, batch, [&](const Position& position, int) {

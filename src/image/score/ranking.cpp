@@ -83,21 +83,21 @@ struct Setting {
 };
 
 // The survey must have met the block.
-Setting setting_of(const Glimpse& glimpse) {
-  const float trust = glimpse.rays / (glimpse.rays + kRaysToPlaceErrors);
-  const float errors_met = 1 + trust * (glimpse.weight / glimpse.path - 1);
-  return {errors_met * with_doubt(glimpse.seen_weight / glimpse.weight), glimpse.behind / glimpse.seen_weight,
-          glimpse.heading / glimpse.path, errors_met};
+Setting setting_of(const SurveySums& surveyed) {
+  const float trust = surveyed.rays / (surveyed.rays + kRaysToPlaceErrors);
+  const float errors_met = 1 + trust * (surveyed.weight / surveyed.path - 1);
+  return {errors_met * with_doubt(surveyed.seen_weight / surveyed.weight), surveyed.behind / surveyed.seen_weight,
+          surveyed.heading / surveyed.path, errors_met};
 }
 
 RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& looks, const Survey& survey,
                    const SceneLayout& layout, Float4 exact_share) {
   const Look& look = looks.shown[listed.look];
-  const Glimpse& glimpse = survey.glimpses[listed.look];
+  const SurveySums& surveyed = survey.block_sums[listed.look];
   Footprint footprint = listed.footprint;
-  if (std::max(glimpse.rays, footprint.rays / survey.pixels_per_ray) >= kRaysForTrust || footprint.rays == 0) {
-    footprint.rays = glimpse.rays * survey.pixels_per_ray;
-    footprint.path = glimpse.path * survey.pixels_per_ray;
+  if (std::max(surveyed.rays, footprint.rays / survey.pixels_per_ray) >= kRaysForTrust || footprint.rays == 0) {
+    footprint.rays = surveyed.rays * survey.pixels_per_ray;
+    footprint.path = surveyed.path * survey.pixels_per_ray;
   }
   const float to_picture = kErrorScale * footprint.path * setting.exposure / survey.foreground_pixels;
 
@@ -232,7 +232,8 @@ Ranking Ranker::rank(const View& view) const {
   blocks.reserve(listed.size());
   Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
   for (const Listed& block : listed) {
-    if (const Glimpse& glimpse = survey.glimpses[block.look]; glimpse.seen_weight > 0) setting = setting_of(glimpse);
+    if (const SurveySums& surveyed = survey.block_sums[block.look]; surveyed.seen_weight > 0)
+      setting = setting_of(surveyed);
     const Float4 exact_share =
         view.surfaces ? Float4{}
                       : exact.of(block.at, state_->summaries[block.id], looks->shown[block.look].sensitivity);

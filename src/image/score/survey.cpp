@@ -48,22 +48,22 @@ float look_forward(const Trail& trail, const Looks& looks) {
   return (1 - transmittance(kForegroundGain * cover)) * std::min(depth / kFaintestDepth, 1.0f);
 }
 
-void look_back(std::span<const Passage> passages, std::span<const Cloud> clouds, std::span<Glimpse> glimpses) {
+void look_back(std::span<const Passage> passages, std::span<const Cloud> clouds, std::span<SurveySums> block_sums) {
   Float4 behind{}, heading{};
   for (const Passage& passage : std::views::reverse(passages)) {
     const Cloud& cloud = clouds[passage.look];
     const float half = transmittance(cloud.depth * passage.length / 2);
     const Float4 contrast = behind - cloud.colour, behind_middle = cloud.colour + half * contrast;
-    Glimpse& glimpse = glimpses[passage.look];
-    glimpse.rays += 1;
-    glimpse.path += passage.length;
-    glimpse.weight += passage.weight;
-    glimpse.seen_weight += passage.seen_weight;
-    glimpse.behind += passage.seen_weight * behind_middle;
+    SurveySums& surveyed = block_sums[passage.look];
+    surveyed.rays += 1;
+    surveyed.path += passage.length;
+    surveyed.weight += passage.weight;
+    surveyed.seen_weight += passage.seen_weight;
+    surveyed.behind += passage.seen_weight * behind_middle;
     heading += passage.length * change_in_front_of(cloud.heading, behind_middle);
     behind = cloud.colour + half * half * contrast;
   }
-  for (const Passage& passage : passages) glimpses[passage.look].heading += passage.length * heading;
+  for (const Passage& passage : passages) block_sums[passage.look].heading += passage.length * heading;
 }
 
 }  // namespace
@@ -71,7 +71,7 @@ void look_back(std::span<const Passage> passages, std::span<const Cloud> clouds,
 Survey take_survey(const IndexBox& grid, const Projection& projection, const PixelRect& rect, const Looks& looks) {
   const double width = rect.right - rect.left + 1, height = rect.bottom - rect.top + 1;
   const int columns = std::min(width, kRaysAcross), rows = std::min(height, kRaysAcross);
-  Survey survey{std::vector<Glimpse>(looks.shown.size()), static_cast<float>(width * height / (columns * rows))};
+  Survey survey{std::vector<SurveySums>(looks.shown.size()), static_cast<float>(width * height / (columns * rows))};
   Walker walker(grid, projection, looks);
   for (int n = 0; n < columns * rows; ++n) {
     // Rays are shifted within their cells, so that they do not line up with the blocks.
@@ -80,7 +80,7 @@ Survey take_survey(const IndexBox& grid, const Projection& projection, const Pix
     const Trail trail = walker.walk(
         projection.ray(rect.left + std::floor(x * width / columns), rect.top + std::floor(y * height / rows)));
     survey.foreground_pixels += survey.pixels_per_ray * look_forward(trail, looks);
-    look_back(trail.passages, looks.clouds, survey.glimpses);
+    look_back(trail.passages, looks.clouds, survey.block_sums);
   }
   survey.foreground_pixels = std::max(survey.pixels_per_ray, survey.foreground_pixels);  // It can tell no less.
   return survey;

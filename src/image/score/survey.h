@@ -7,7 +7,7 @@
 namespace dlvr {
 
 // Sums over the survey's rays that meet one block. Lengths are in block edges.
-struct Glimpse {
+struct SurveySums {
   float rays = 0, path = 0;
   float weight = 0;       // The path, weighted by where the block's error lies.
   float seen_weight = 0;  // That times the squared transmittance in front, as squared errors are.
@@ -16,7 +16,7 @@ struct Glimpse {
 };
 
 struct Survey {
-  std::vector<Glimpse> glimpses;  // As Looks::shown runs.
+  std::vector<SurveySums> block_sums;  // As Looks::shown runs.
   float pixels_per_ray = 0;
   float foreground_pixels = 0;
 };

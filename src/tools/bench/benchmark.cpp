@@ -8,9 +8,9 @@
 
 #include "common/base/fault.h"
 #include "common/protocol/frame_json.h"
+#include "tools/bench/fault_injector.h"
 #include "tools/bench/figures.h"
 #include "tools/bench/replay.h"
-#include "tools/bench/troublemaker.h"
 #include "tools/client/client.h"
 #include "tools/client/files.h"
 #include "tools/verify/cluster_source.h"
@@ -84,16 +84,16 @@ Json run_benchmark(const Benchmark& benchmark, const Access& access, const Datas
     return planned.user % benchmark.share.count != benchmark.share.index;
   });
   const std::vector<PlannedRequest> flood = plan_traffic(flood_of(benchmark), dataset, transfers);
-  std::optional<Troublemaker> troublemaker;
+  std::optional<FaultInjector> injector;
   if (benchmark.troubles.stragglers > 0 || benchmark.troubles.churn) {
-    troublemaker.emplace(benchmark.cluster_dir, benchmark.troubles, benchmark.traffic.seconds, benchmark.traffic.seed);
+    injector.emplace(benchmark.cluster_dir, benchmark.troubles, benchmark.traffic.seconds, benchmark.traffic.seed);
   }
 
   const std::map<std::string, uint64_t> copies_before = copies_by_holder(access);
   Spool spool;
   const Time start = Clock::now() + kHeadStart;
   auto troubling = std::async(std::launch::async, [&] {
-    if (troublemaker) troublemaker->run(start);
+    if (injector) injector->run(start);
   });
   auto flooding = std::async(std::launch::async, [&] { return replay_flood(access, flood, start, spool); });
   const std::vector<StreamLog> logs = replay(access, plan, start, spool), flood_logs = flooding.get();
@@ -114,7 +114,7 @@ Json run_benchmark(const Benchmark& benchmark, const Access& access, const Datas
   // A gateway that is cut off finds that all holders have failed.
   if (!benchmark.cluster_dir.empty() && !benchmark.holders_may_fail && judging.stopped_gateways.empty()) {
     judging.holders.may_have_failed = [&](const std::string& holder, double from_ms, double to_ms) {
-      return troublemaker && troublemaker->had_down(holder, from_ms, to_ms);
+      return injector && injector->had_down(holder, from_ms, to_ms);
     };
   }
   const std::vector<Verdict> verdicts = judge(plan, logs, spool, judging, found);

@@ -1,9 +1,9 @@
 // dlvr catalog, backup and restore.
 #include <memory>
 
-#include "catalog/member/aftercare.h"
 #include "catalog/member/backup.h"
 #include "catalog/member/member.h"
+#include "catalog/member/post_start.h"
 #include "tools/cli/command.h"
 
 namespace dlvr {
@@ -22,12 +22,12 @@ void add_commands(CLI::App& program) {
   catalog.add_flag("--trust-disk", options->trust_disk,
                    "Mark a copied data folder as all that the member had when it last ran, and exit");
   catalog.add_flag("--new")->group("");  // It has no effect: empty members found a catalog by themselves.
-  catalog.add_option("--aftercare", options->cold_keys)->group("");
+  catalog.add_option("--post-start", options->cold_keys)->group("");
   catalog.callback([options, &catalog] {
     const NodeConfig config = NodeConfig::load(options->config, Role::catalog);
-    if (catalog.count("--aftercare") > 0) return care_for_started_member(config, options->cold_keys);
+    if (catalog.count("--post-start") > 0) return run_post_start(config, options->cold_keys);
     if (options->trust_disk) return trust_catalog_disk(config);
-    run_catalog_member(config, {"/proc/self/exe", "catalog", "--config", options->config, "--aftercare"});
+    run_catalog_member(config, {"/proc/self/exe", "catalog", "--config", options->config, "--post-start"});
   });
 
   CLI::App& backup = *program.add_subcommand("backup", "Save a snapshot of the catalog");

@@ -17,11 +17,10 @@ namespace {
   Node node(NodeConfig::load(config_file, Role::gateway));
   asio::thread_pool workers(std::clamp(usable_cores(), 2u, 16u));
   FrameService frames(node);
-  Keeper keeper(node, workers, [&frames] { return frames.link_bytes_per_s(); });
-  frames.find_timesteps_with([&keeper](std::string dataset, uint32_t timestep) {
-    return keeper.ready_timestep(std::move(dataset), timestep);
-  });
-  const ApiServer api(node, workers, keeper, frames);
+  DataService data(node, workers, [&frames] { return frames.link_bytes_per_s(); });
+  frames.find_timesteps_with(
+      [&data](std::string dataset, uint32_t timestep) { return data.ready_timestep(std::move(dataset), timestep); });
+  const ApiServer api(node, workers, data, frames);
   node.run();
 }
 

@@ -2,7 +2,7 @@
 
 #include "common/base/priority.h"
 #include "holder/drawing/draw_service.h"
-#include "holder/owner/tenancy.h"
+#include "holder/owner/limit_enforcer.h"
 #include "holder/reducing/derive_service.h"
 #include "holder/reducing/reduce_service.h"
 #include "holder/store/joiner.h"
@@ -21,13 +21,13 @@ void keep_freed_memory() {
 
 [[noreturn]] void run_holder(const std::filesystem::path& config_file) {
   keep_freed_memory();
-  const Tenancy tenancy(config_file);
-  Node node(tenancy.config());
-  tenancy.follow_changes();
+  const LimitEnforcer enforcer(config_file);
+  Node node(enforcer.config());
+  enforcer.follow_changes();
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20,
                std::filesystem::path(config_file).replace_extension(".mounts")});
   DrawService drawing(node, store);
-  const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { tenancy.start_again(); });
+  const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
   DeriveService deriving(node, store, [&] { drawing.give_way(); });
   const auto after_all_frames = [&] {
     drawing.shared_cores().give_way();

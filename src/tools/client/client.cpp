@@ -53,13 +53,13 @@ HttpAnswer Client::with_backoff(Duration longest_wait, const std::function<HttpA
 
 HttpAnswer Client::first_answer(const HttpCall& call, Duration timeout) {
   for (size_t tries = 1;; ++tries) {
-    std::optional<Relief> relief;
-    if (tries < access_.gateways.size()) relief.emplace(access_, current_);
-    const std::stop_token relieved = relief ? relief->token() : std::stop_token();
+    std::optional<FailoverWatch> watch;
+    if (tries < access_.gateways.size()) watch.emplace(access_, current_);
+    const std::stop_token relieved = watch ? watch->token() : std::stop_token();
     try {
       return connection(current_).call(call, Clock::now() + timeout, relieved);
     } catch (const Fault& fault) {
-      current_ = relief && relieved.stop_requested() ? relief->gateway() : (current_ + 1) % access_.gateways.size();
+      current_ = watch && relieved.stop_requested() ? watch->gateway() : (current_ + 1) % access_.gateways.size();
       if (fault.kind != FaultKind::unavailable || tries == access_.gateways.size()) throw;
     }
   }

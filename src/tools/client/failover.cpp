@@ -30,10 +30,10 @@ void add_gateways(Access& access, const std::vector<std::string>& listed) {
   }
 }
 
-Relief::Relief(const Access& access, size_t gateway)
+FailoverWatch::FailoverWatch(const Access& access, size_t gateway)
     : gateway_(gateway), thread_([this, access](const std::stop_token& stop) { run(access, stop); }) {}
 
-void Relief::run(const Access& access, const std::stop_token& stop) {
+void FailoverWatch::run(const Access& access, const std::stop_token& stop) {
   const Patience patience = patience_for(std::chrono::seconds(10));
   const auto is_well = [&](size_t gateway) {
     try {

@@ -27,9 +27,9 @@ void add_gateways(Access& access, const std::vector<std::string>& listed);
 
 // Stands by during a call to one gateway, which may have good reasons to be slow. Raises its token once that gateway
 // shows no sign of life, and another does.
-class Relief {
+class FailoverWatch {
  public:
-  Relief(const Access& access, size_t gateway);
+  FailoverWatch(const Access& access, size_t gateway);
 
   std::stop_token token() const { return found_.get_token(); }
   // The one that is well, once the token is raised.

@@ -78,7 +78,7 @@ void SimHolder::start() {
 
 // A run begins with holders that have been up for long enough to have read ahead.
 void SimHolder::warm(bool at_once) {
-  for (const RegionKey& region : world_.machines[id_].regions) queue_.wish_for(world_.geometry, region);
+  for (const RegionKey& region : world_.machines[id_].regions) queue_.prefetch_region(world_.geometry, region);
   while (at_once && queue_.has_reading()) queue_.finish_read(read(), world_.timeline.now());
   work();
 }

@@ -1,4 +1,4 @@
-#include "common/protocol/appendix.h"
+#include "common/protocol/append_request.h"
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <fmt/format.h>
@@ -133,14 +133,14 @@ void require_same_quantity(const Dataset& dataset, const std::optional<Conversio
   const auto [group, name] = split_path(has);
   const auto [wanted_group, wanted_name] = split_path(wanted->field);
   const bool is_same_group = group.empty() || wanted_group.empty() || group == wanted_group;
-  if (is_same_group && (wanted_name == dataset.field || kinship_of(name, wanted_name) != Kinship::other)) return;
+  if (is_same_group && (wanted_name == dataset.field || field_match_of(name, wanted_name) != FieldMatch::other)) return;
   clash(fmt::format("field: the dataset holds '{}', not '{}'. If they are the same, state the dataset's field.", has,
                     wanted->field));
 }
 
 }  // namespace
 
-Appendix::Appendix(Json request) : stated_(std::move(request)) {
+AppendRequest::AppendRequest(Json request) : stated_(std::move(request)) {
   const JsonField field(stated_);
   field.allow_only({"times", "first_timestep", "count", "shape", "block", "origin", "spacing", "field", "units",
                     "length_units", "time_units", "conversion", "beside"});
@@ -155,7 +155,7 @@ Appendix::Appendix(Json request) : stated_(std::move(request)) {
   for (const char* key : {"times", "first_timestep", "count"}) stated_.erase(key);
 }
 
-uint32_t Appendix::add_to(Dataset& dataset) const {
+uint32_t AppendRequest::add_to(Dataset& dataset) const {
   Json wanted = plain_fields(dataset);
   for (const auto& [key, value] : stated_.items()) {
     if (!value.is_null()) wanted[key] = value;
@@ -189,7 +189,7 @@ uint32_t Appendix::add_to(Dataset& dataset) const {
   return first;
 }
 
-uint32_t Appendix::add_times_to(std::vector<double>& times) const {
+uint32_t AppendRequest::add_times_to(std::vector<double>& times) const {
   const size_t first = std::ranges::find(times, times_.front()) - times.begin();
   for (size_t timestep = first; const double time : times_) {
     if (timestep == times.size()) {

@@ -1,4 +1,4 @@
-#include "gateway/api/strangers.h"
+#include "gateway/api/anonymous_connections.h"
 
 #include <gmock/gmock.h>
 
@@ -7,21 +7,21 @@
 namespace dlvr {
 namespace {
 
-class StrangersTest : public testing::Test {
+class AnonymousConnectionsTest : public testing::Test {
  protected:
   void admit(const std::string& address, bool gateway_is_full = false) {
     places_.push_back(
-        strangers_.admit(address, gateway_is_full, [this, n = places_.size()] { dropped_.push_back(n); }));
+        anonymous_.admit(address, gateway_is_full, [this, n = places_.size()] { dropped_.push_back(n); }));
   }
 
-  Strangers strangers_;
-  std::vector<Strangers::Place> places_;
+  AnonymousConnections anonymous_;
+  std::vector<AnonymousConnections::Slot> places_;
   std::vector<size_t> dropped_;
 };
 
-TEST_F(StrangersTest, OneAddressCannotFillAGatewayWithoutAToken) {
+TEST_F(AnonymousConnectionsTest, OneAddressCannotFillAGatewayWithoutAToken) {
   admit("other");
-  for (int n = 0; n < kMaxStrangers; ++n) admit("one");
+  for (int n = 0; n < kMaxAnonymous; ++n) admit("one");
   for (int n = 0; n < 3 * kMaxConnections; ++n) admit(std::to_string(n));
   EXPECT_THAT(dropped_, testing::IsEmpty());
   admit("one");
@@ -29,7 +29,7 @@ TEST_F(StrangersTest, OneAddressCannotFillAGatewayWithoutAToken) {
   EXPECT_THAT(dropped_, testing::ElementsAre(1, 2));
 }
 
-TEST_F(StrangersTest, AtAFullGatewayTheOldestThatHasShownNoTokenGivesWay) {
+TEST_F(AnonymousConnectionsTest, AtAFullGatewayTheOldestThatHasShownNoTokenGivesWay) {
   for (const char* address : {"a", "b", "c"}) admit(address);
   places_[0] = nullptr;
   admit("d", true);

@@ -8,11 +8,11 @@ namespace dlvr {
 
 // A request for timesteps at a dataset's end. They are known by their times, or else by their numbers, so that
 // repeating it adds nothing.
-class Appendix {
+class AppendRequest {
  public:
-  Appendix() = default;
+  AppendRequest() = default;
   // Throws a bad_input Fault that names the field.
-  explicit Appendix(Json request);
+  explicit AppendRequest(Json request);
 
   // Adds those that the dataset lacks, and gives the number of the first of all. Throws a conflict that names the
   // field.

@@ -5,7 +5,7 @@
 namespace dlvr {
 
 // Bounds the voxels that some work has in memory, unless a single piece has more. First come, first served.
-class MemoryTurns {
+class MemoryLimiter {
  public:
   // Hold the result while they are there.
   Async<std::shared_ptr<void>> take(size_t bytes) {

@@ -1,4 +1,4 @@
-#include "catalog/member/aftercare.h"
+#include "catalog/member/post_start.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -31,7 +31,7 @@ void mark_as_restored(const NodeConfig& config, const std::string& address, uint
 
 }  // namespace
 
-void care_for_started_member(const NodeConfig& config, const std::filesystem::path& cold_keys) {
+void run_post_start(const NodeConfig& config, const std::filesystem::path& cold_keys) {
   const pid_t etcd = getppid();
   const uint64_t own_cluster = cluster_in(etcd_dir(config));
   std::vector<std::string> addresses = config.catalog.endpoints;

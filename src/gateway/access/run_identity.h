@@ -13,9 +13,9 @@ namespace dlvr {
 //  - its port, in its network and since its machine's boot,
 //  - its lock on `data_dir`, since that boot. A copy of the folder is another one.
 //  - its own random id, which it leaves in `data_dir` for the next run once it has stopped serving for good.
-class Place {
+class RunIdentity {
  public:
-  explicit Place(Node& node);
+  explicit RunIdentity(Node& node);
 
   const std::vector<std::string>& marks() const { return marks_; }
   // Whether the session is of this process, or of one that has ended.

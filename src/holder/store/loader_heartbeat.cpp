@@ -1,4 +1,4 @@
-#include "holder/store/loader_pulse.h"
+#include "holder/store/loader_heartbeat.h"
 
 #include <algorithm>
 
@@ -6,7 +6,7 @@
 
 namespace dlvr {
 
-LoaderPulse::LoaderPulse(Endpoint& endpoint, Duration period) {
+LoaderHeartbeat::LoaderHeartbeat(Endpoint& endpoint, Duration period) {
   endpoint.on_accept([this](const ConnectionPtr& connection) {
     if (connection->peer().role != Role::anonymous) return;
     const auto entry = loaders_.insert(connection).first;
@@ -15,7 +15,7 @@ LoaderPulse::LoaderPulse(Endpoint& endpoint, Duration period) {
   spawn(endpoint.loop(), run(period));
 }
 
-std::function<void()> LoaderPulse::counting(std::function<void()> pace) {
+std::function<void()> LoaderHeartbeat::counting(std::function<void()> pace) {
   return [this, pace = std::move(pace)] {
     ++pacing_;
     pace();
@@ -23,7 +23,7 @@ std::function<void()> LoaderPulse::counting(std::function<void()> pace) {
   };
 }
 
-Async<> LoaderPulse::run(Duration period) {
+Async<> LoaderHeartbeat::run(Duration period) {
   while (true) {
     const Time since = Clock::now();
     co_await sleep_for(period);

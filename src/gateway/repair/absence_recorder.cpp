@@ -1,4 +1,4 @@
-#include "gateway/repair/attendance_clerk.h"
+#include "gateway/repair/absence_recorder.h"
 
 #include <spdlog/spdlog.h>
 
@@ -12,12 +12,12 @@ constexpr Duration kTurn = std::chrono::milliseconds(250);
 
 }  // namespace
 
-AttendanceClerk::AttendanceClerk(Context& context) : context_(context) {
+AbsenceRecorder::AbsenceRecorder(Context& context) : context_(context) {
   context.node.fleet().on_liveness([this](const FleetMember& holder) { note_liveness(holder); });
   spawn(context.node.loop(), run());
 }
 
-void AttendanceClerk::note_liveness(const FleetMember& holder) {
+void AbsenceRecorder::note_liveness(const FleetMember& holder) {
   if (holder.liveness == Liveness::failed) left_at_.try_emplace(holder.id, holder.since);
   if (holder.liveness != Liveness::live) return;
   const auto left = left_at_.extract(holder.id);
@@ -28,7 +28,7 @@ void AttendanceClerk::note_liveness(const FleetMember& holder) {
   returned_.notify_all();
 }
 
-Async<> AttendanceClerk::run() {
+Async<> AbsenceRecorder::run() {
   while (true) {
     while (unrecorded_.empty()) co_await returned_.wait();
     co_await sleep_for(kTurn);
@@ -41,7 +41,7 @@ Async<> AttendanceClerk::run() {
 }
 
 // They are not tried again, since a commit that fails may have taken effect. To miss one only delays the learning.
-Async<> AttendanceClerk::record_some() {
+Async<> AbsenceRecorder::record_some() {
   std::map<std::string, Return> returns;
   while (!unrecorded_.empty() && returns.size() < kMaxTxnOperations - 2) {
     returns.insert(unrecorded_.extract(unrecorded_.begin()));

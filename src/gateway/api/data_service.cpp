@@ -1,4 +1,4 @@
-#include "gateway/api/keeper.h"
+#include "gateway/api/data_service.h"
 
 #include <fmt/format.h>
 
@@ -20,7 +20,7 @@
 #include "gateway/recovery/recovery.h"
 #include "gateway/reduce/deriving.h"
 #include "gateway/reduce/reducing.h"
-#include "gateway/repair/attendance_clerk.h"
+#include "gateway/repair/absence_recorder.h"
 #include "gateway/repair/director.h"
 #include "gateway/repair/drain.h"
 #include "gateway/repair/region_director.h"
@@ -63,7 +63,7 @@ Async<std::optional<Result>> result_by(Time deadline, std::function<Async<Result
 
 }  // namespace
 
-struct Keeper::Parts {
+struct DataService::Parts {
   Parts(Node& node, asio::thread_pool& workers)
       : context(node, workers, bulk_threads()),
         facts(node.loop(), workers, context.catalog, room_for_summaries(node.config())),
@@ -239,12 +239,12 @@ struct Keeper::Parts {
   RevocationCopies revocation_copies;
   Tokens tokens;
   Recovery recovery;
-  AttendanceClerk attendance;
+  AbsenceRecorder attendance;
   Director director;
   RegionDirector regions;
 };
 
-Keeper::Keeper(Node& node, asio::thread_pool& workers, std::function<double()> link_bytes_per_s)
+DataService::DataService(Node& node, asio::thread_pool& workers, std::function<double()> link_bytes_per_s)
     : parts_(std::make_unique<Parts>(node, workers)) {
   parts_->context.link_bytes_per_s = std::move(link_bytes_per_s);
   node.add_health_check([this] { return parts_->lease.is_valid() ? "" : parts_->lease.trouble(); });
@@ -256,14 +256,14 @@ Keeper::Keeper(Node& node, asio::thread_pool& workers, std::function<double()> l
                        [this] { return parts_->facts.count_on_disk(); });
 }
 
-Keeper::~Keeper() = default;
+DataService::~DataService() = default;
 
-bool Keeper::started() const { return parts_->lease.has_begun(); }
+bool DataService::started() const { return parts_->lease.has_begun(); }
 
-Async<void> Keeper::require_lease() const { return parts_->lease.require(); }
+Async<void> DataService::require_lease() const { return parts_->lease.require(); }
 
-Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint32_t> timestep,
-                                            std::optional<FrameLimit> frame) {
+Async<ReadyTimestep> DataService::ready_timestep(std::string name, std::optional<uint32_t> timestep,
+                                                 std::optional<FrameLimit> frame) {
   try {
     co_return co_await parts_->known_timestep(name, timestep, frame);
   } catch (const Fault& fault) {
@@ -283,7 +283,7 @@ Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint
   }
 }
 
-AwaitedSummaries Keeper::fetch_summaries(const std::string& name, std::optional<uint32_t> timestep) {
+AwaitedSummaries DataService::fetch_summaries(const std::string& name, std::optional<uint32_t> timestep) {
   const Catalog& catalog = parts_->context.catalog;
   const auto dataset = catalog.directory().datasets.find(name);
   if (dataset == catalog.directory().datasets.end()) return {};
@@ -295,7 +295,7 @@ AwaitedSummaries Keeper::fetch_summaries(const std::string& name, std::optional<
   return {bytes, parts_->facts.time_to_read(bytes)};
 }
 
-Async<DatasetState> Keeper::create_dataset(Dataset description, Permit permit) {
+Async<DatasetState> DataService::create_dataset(Dataset description, Permit permit) {
   co_await parts_->context.catalog.catch_up();
   co_await parts_->recovery.await_first_pass();
   if (!parts_->context.catalog.directory().datasets.contains(description.name))
@@ -304,22 +304,22 @@ Async<DatasetState> Keeper::create_dataset(Dataset description, Permit permit) {
   co_return co_await state_of(parts_->context, created);
 }
 
-Async<std::pair<DatasetState, uint32_t>> Keeper::append(std::string name, Appendix appendix, Permit permit) {
+Async<std::pair<DatasetState, uint32_t>> DataService::append(std::string name, AppendRequest request, Permit permit) {
   co_await parts_->context.catalog.catch_up();
   co_await parts_->recovery.await_first_pass();
   const DatasetPtr dataset = parts_->context.known_dataset(name, 0);
   co_await parts_->recovery.require_open(dataset);
-  const auto grown = co_await append_timesteps(parts_->context, std::move(name), std::move(appendix), permit);
+  const auto grown = co_await append_timesteps(parts_->context, std::move(name), std::move(request), permit);
   DatasetState state = co_await state_of(parts_->context, grown.first);
   co_return std::pair(std::move(state), grown.second);
 }
 
-Async<DatasetState> Keeper::dataset(BlockPath path) {
+Async<DatasetState> DataService::dataset(BlockPath path) {
   const DatasetPtr found = co_await parts_->fresh_dataset(path);
   co_return co_await state_of(parts_->context, found);
 }
 
-Async<std::vector<DatasetState>> Keeper::datasets() {
+Async<std::vector<DatasetState>> DataService::datasets() {
   co_await parts_->context.catalog.try_catch_up();
   co_await parts_->recovery.await_first_pass();
   co_await parts_->lease.require();
@@ -330,11 +330,11 @@ Async<std::vector<DatasetState>> Keeper::datasets() {
   co_return states;
 }
 
-Async<void> Keeper::delete_dataset(std::string name, Permit permit) {
+Async<void> DataService::delete_dataset(std::string name, Permit permit) {
   return dlvr::delete_dataset(parts_->context, parts_->revocations, std::move(name), std::move(permit));
 }
 
-Async<SavedBlocks> Keeper::saved_blocks(BlockPath path, bool check_copies) {
+Async<SavedBlocks> DataService::saved_blocks(BlockPath path, bool check_copies) {
   const DatasetPtr found = co_await parts_->fresh_dataset(path);
   const BlockTable block_table = co_await parts_->context.block_table(found, path.timestep);
   SavedBlocks blocks;
@@ -348,18 +348,18 @@ Async<SavedBlocks> Keeper::saved_blocks(BlockPath path, bool check_copies) {
   co_return blocks;
 }
 
-Async<Geometry> Keeper::geometry(BlockPath& path) {
+Async<Geometry> DataService::geometry(BlockPath& path) {
   const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
   path.dataset_id = dataset->id;
   co_return dataset->description.geometry;
 }
 
-Async<size_t> Keeper::transfer_bytes(BlockPath& path) {
+Async<size_t> DataService::transfer_bytes(BlockPath& path) {
   const Geometry found = co_await geometry(path);
   co_return upload_bytes(found, path.block, path.last.value_or(path.block));
 }
 
-Async<size_t> Keeper::expected_upload_bytes(BlockPath& path) {
+Async<size_t> DataService::expected_upload_bytes(BlockPath& path) {
   try {
     co_return co_await transfer_bytes(path);
   } catch (const Fault& fault) {
@@ -369,7 +369,7 @@ Async<size_t> Keeper::expected_upload_bytes(BlockPath& path) {
   co_return co_await transfer_bytes(path);
 }
 
-Async<void> Keeper::save_block(BlockPath path, std::string upload, Permit permit) {
+Async<void> DataService::save_block(BlockPath path, std::string upload, Permit permit) {
   co_await parts_->context.catalog.catch_up();
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
@@ -380,25 +380,25 @@ Async<void> Keeper::save_block(BlockPath path, std::string upload, Permit permit
   co_await parts_->read_summaries_if_complete(target.key());
 }
 
-Async<std::string> Keeper::read_block(BlockPath path) {
+Async<std::string> DataService::read_block(BlockPath path) {
   co_await parts_->lease.require();
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   co_return co_await dlvr::read_block(parts_->context, dataset, path.timestep, path.block);
 }
 
-Async<std::string> Keeper::read_box(BlockPath path, LevelBox box, std::function<void()> still_wanted) {
+Async<std::string> DataService::read_box(BlockPath path, LevelBox box, std::function<void()> still_wanted) {
   co_await parts_->lease.require();
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   co_return co_await dlvr::read_box(parts_->context, dataset, path.timestep, box, std::move(still_wanted));
 }
 
-Async<std::string> Keeper::reduce(const ReductionRequest& request, const ReductionHooks& hooks) {
+Async<std::string> DataService::reduce(const ReductionRequest& request, const ReductionHooks& hooks) {
   co_await parts_->lease.require();
   co_return co_await dlvr::reduce(parts_->context, request, hooks);
 }
 
-Async<void> Keeper::derive(BlockPath path, const wire::Formula& formula, Permit permit,
-                           std::function<Async<>(double)> tick) {
+Async<void> DataService::derive(BlockPath path, const wire::Formula& formula, Permit permit,
+                                std::function<Async<>(double)> tick) {
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
   const auto all = std::views::iota(BlockId{0}, target.geometry().block_count());
@@ -408,12 +408,12 @@ Async<void> Keeper::derive(BlockPath path, const wire::Formula& formula, Permit 
   co_await parts_->read_summaries_if_complete(target.key());
 }
 
-Async<std::vector<BlockHolder>> Keeper::block_holders(BlockPath path) {
+Async<std::vector<BlockHolder>> DataService::block_holders(BlockPath path) {
   const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
   co_return co_await live_holders(parts_->context, dataset, path.timestep, path.block);
 }
 
-Async<std::string> Keeper::plan_ingest(std::string body, Permit permit) {
+Async<std::string> DataService::plan_ingest(std::string body, Permit permit) {
   auto request = parse_wire<wire::IngestPlanRequest>(body, "body");
   wire::IngestPlan plan =
       co_await dlvr::plan_ingest(parts_->context, parts_->recovery, parts_->layouts, request, permit);
@@ -425,7 +425,7 @@ Async<std::string> Keeper::plan_ingest(std::string body, Permit permit) {
   co_return plan.SerializeAsString();
 }
 
-Async<std::string> Keeper::commit_ingest(std::string body, Permit permit) {
+Async<std::string> DataService::commit_ingest(std::string body, Permit permit) {
   auto commit = parse_wire<wire::IngestCommit>(body, "body");
   const TimestepKey key{commit.dataset_id(), commit.timestep()};
   const wire::IngestReceipt receipt =
@@ -434,25 +434,25 @@ Async<std::string> Keeper::commit_ingest(std::string body, Permit permit) {
   co_return receipt.SerializeAsString();
 }
 
-Async<Permit> Keeper::authenticate(std::string token, CallKind kind) {
+Async<Permit> DataService::authenticate(std::string token, CallKind kind) {
   return parts_->tokens.authenticate(std::move(token), kind);
 }
-Async<std::vector<User>> Keeper::users() { return parts_->tokens.users(); }
+Async<std::vector<User>> DataService::users() { return parts_->tokens.users(); }
 
-Async<std::string> Keeper::create_token(User user, Permit permit) {
+Async<std::string> DataService::create_token(User user, Permit permit) {
   return parts_->tokens.create(std::move(user), std::move(permit));
 }
 
-Async<void> Keeper::revoke_token(std::string user, Permit permit) {
+Async<void> DataService::revoke_token(std::string user, Permit permit) {
   co_await parts_->tokens.revoke(std::move(user), std::move(permit));
 }
 
-Async<void> Keeper::confirm(Permit permit) const {
+Async<void> DataService::confirm(Permit permit) const {
   if (!permit.token_hash().empty()) co_await parts_->lease.require();
   permit.require();
 }
 
-std::vector<std::string> Keeper::gateways() const {
+std::vector<std::string> DataService::gateways() const {
   std::vector<std::string> urls = parts_->context.node.config().gateway.urls;
   for (const auto& [name, url] : parts_->context.catalog.directory().gateway_urls) {
     if (!url.empty() && std::ranges::find(urls, url) == urls.end()) urls.push_back(url);
@@ -460,39 +460,39 @@ std::vector<std::string> Keeper::gateways() const {
   return urls;
 }
 
-Async<ClusterStatus> Keeper::status() {
+Async<ClusterStatus> DataService::status() {
   ClusterStatus status = co_await cluster_status(parts_->context);
   parts_->regions.report(status);
   parts_->recovery.add_to(status);
   co_return status;
 }
 
-void Keeper::start_recovery(Permit permit) { parts_->recovery.start(std::move(permit)); }
-const RecoveryReport& Keeper::recovery() const { return parts_->recovery.report(); }
-Async<void> Keeper::write_off_holders(std::vector<std::string> names, bool accepts_loss, Permit permit) {
+void DataService::start_recovery(Permit permit) { parts_->recovery.start(std::move(permit)); }
+const RecoveryReport& DataService::recovery() const { return parts_->recovery.report(); }
+Async<void> DataService::write_off_holders(std::vector<std::string> names, bool accepts_loss, Permit permit) {
   return dlvr::write_off_holders(parts_->context, std::move(names), accepts_loss, std::move(permit));
 }
 
-Async<void> Keeper::drain(std::string holder, bool draining, Permit permit) {
+Async<void> DataService::drain(std::string holder, bool draining, Permit permit) {
   if (draining) require_successors(parts_->context, holder);
   co_await set_draining(parts_->context.catalog, std::move(holder), draining, std::move(permit));
 }
-Async<DrainProgress> Keeper::check_drain(std::string holder, Permit permit) {
+Async<DrainProgress> DataService::check_drain(std::string holder, Permit permit) {
   const DrainProgress progress = co_await advance_drain(parts_->context, parts_->revocations, holder, permit);
   if (!progress.done) co_return progress;
   co_await parts_->revocation_copies.spread();
   if (parts_->revocation_copies.are_kept()) co_return progress;
   co_return DrainProgress{.remark = "waiting until most holders, in three groups, have noted that it has left"};
 }
-Async<bool> Keeper::revoke_holder(std::string holder, Permit permit) {
+Async<bool> DataService::revoke_holder(std::string holder, Permit permit) {
   co_await dlvr::revoke_holder(parts_->revocations, holder, std::move(permit));
   co_await parts_->revocation_copies.spread();
   co_return !parts_->context.catalog.directory().holders.at(holder).address().empty();
 }
-Async<void> Keeper::write_off_gateway(std::string gateway, Permit permit) {
+Async<void> DataService::write_off_gateway(std::string gateway, Permit permit) {
   return write_off_sessions(parts_->context.catalog, parts_->session, std::move(gateway), std::move(permit));
 }
-Async<void> Keeper::retire_gateway(std::string gateway, Permit permit) {
+Async<void> DataService::retire_gateway(std::string gateway, Permit permit) {
   return dlvr::retire_gateway(parts_->context.catalog, parts_->revocations, std::move(gateway), std::move(permit));
 }
 

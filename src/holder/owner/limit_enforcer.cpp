@@ -1,4 +1,4 @@
-#include "holder/owner/tenancy.h"
+#include "holder/owner/limit_enforcer.h"
 
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -24,7 +24,7 @@ bool serves_this_machine(const NodeConfig& config) {
 
 }  // namespace
 
-Tenancy::Tenancy(std::filesystem::path config_file)
+LimitEnforcer::LimitEnforcer(std::filesystem::path config_file)
     : config_file_(std::move(config_file)),
       config_(NodeConfig::load(config_file_, Role::holder)),
       limits_(OwnerLimits::load(config_file_)) {
@@ -40,11 +40,11 @@ Tenancy::Tenancy(std::filesystem::path config_file)
   if (config_.holder.yields && getsid(0) == getpid() && !serves_this_machine(config_)) set_session_niceness(kNicest);
 }
 
-void Tenancy::follow_changes() const {
+void LimitEnforcer::follow_changes() const {
   std::thread([this] { watch(true); }).detach();
 }
 
-void Tenancy::watch(bool may_work) const {
+void LimitEnforcer::watch(bool may_work) const {
   for (std::string told;; std::this_thread::sleep_for(kWatchInterval)) {
     try {
       if (limits_.allow_work_at(std::time(nullptr)) == may_work && OwnerLimits::load(config_file_) == limits_) continue;
@@ -58,7 +58,7 @@ void Tenancy::watch(bool may_work) const {
 }
 
 // Holders that share a machine begin at different cores.
-void Tenancy::keep_to_cores(int64_t count) const {
+void LimitEnforcer::keep_to_cores(int64_t count) const {
   std::vector<int> cores;
   for (int core = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &all_cores_)) cores.push_back(core);
@@ -71,7 +71,7 @@ void Tenancy::keep_to_cores(int64_t count) const {
     throw std::system_error(errno, std::generic_category(), "cannot keep to its cores");
 }
 
-void Tenancy::start_again() const {
+void LimitEnforcer::start_again() const {
   sched_setaffinity(0, sizeof all_cores_, &all_cores_);
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   execlp(program_invocation_name, program_invocation_name, "holder", "--config", config_file_.c_str(), nullptr);

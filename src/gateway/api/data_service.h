@@ -15,7 +15,7 @@
 
 #include "common/net/async.h"
 #include "common/protocol/admin.h"
-#include "common/protocol/appendix.h"
+#include "common/protocol/append_request.h"
 #include "common/volume/level_box.h"
 #include "gateway/access/permit.h"
 #include "image/score/timestep.h"
@@ -54,12 +54,12 @@ struct AwaitedSummaries {
   Duration time{};  // Going by earlier reads. Zero if none was like it.
 };
 
-class Keeper {
+class DataService {
  public:
   // Starts following the catalog, feeds the node's Fleet with its holders, and answers holders' joins. The loop
-  // must have stopped before the Keeper goes.
-  Keeper(Node& node, boost::asio::thread_pool& workers, std::function<double()> link_bytes_per_s);
-  ~Keeper();
+  // must have stopped before the DataService goes.
+  DataService(Node& node, boost::asio::thread_pool& workers, std::function<double()> link_bytes_per_s);
+  ~DataService();
 
   // These two do no I/O when warm.
   Async<Permit> authenticate(std::string token, CallKind kind);
@@ -71,7 +71,7 @@ class Keeper {
 
   Async<DatasetState> create_dataset(Dataset description, Permit permit);
   // Also gives the number of the first of the timesteps.
-  Async<std::pair<DatasetState, uint32_t>> append(std::string name, Appendix appendix, Permit permit);
+  Async<std::pair<DatasetState, uint32_t>> append(std::string name, AppendRequest request, Permit permit);
   Async<DatasetState> dataset(BlockPath path);
   Async<std::vector<DatasetState>> datasets();
   Async<void> delete_dataset(std::string name, Permit permit);

@@ -8,9 +8,9 @@ namespace dlvr {
 
 // Adds each long absence to its holder's record when the holder returns, if this gateway directs repair then. Only what
 // it has seen for itself counts, so the time for which the whole cluster was switched off is held against nobody.
-class AttendanceClerk {
+class AbsenceRecorder {
  public:
-  explicit AttendanceClerk(Context& context);
+  explicit AbsenceRecorder(Context& context);
 
  private:
   struct Return {

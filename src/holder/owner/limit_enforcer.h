@@ -12,10 +12,10 @@ namespace dlvr {
 // Holds this process to its owner's limits. A holder must survive a crash anyway, so it follows every change by
 // starting again, as the same process. While it may not work it waits at its start, with no memory, port or file in
 // use, and to the cluster it is simply off.
-class Tenancy {
+class LimitEnforcer {
  public:
   // Returns once the holder may work. Make it before any thread, and keep it for the life of the process.
-  explicit Tenancy(std::filesystem::path config_file);
+  explicit LimitEnforcer(std::filesystem::path config_file);
 
   // Within the limits.
   const NodeConfig& config() const { return config_; }

@@ -8,10 +8,10 @@
 namespace dlvr {
 
 // Brings stragglers and churn on the holders of a local cluster.
-class Troublemaker {
+class FaultInjector {
  public:
   // Throws a Fault unless the cluster runs, and was started with --faults.
-  Troublemaker(const std::filesystem::path& dir, const TroubleOptions& options, double seconds, uint64_t seed);
+  FaultInjector(const std::filesystem::path& dir, const TroubleOptions& options, double seconds, uint64_t seed);
 
   // Returns when all is undone.
   void run(Time start) const;

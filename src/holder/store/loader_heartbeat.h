@@ -11,9 +11,9 @@ namespace dlvr {
 // Tells the connected loaders that this holder is taking blocks. With many of them, one may wait unread for minutes,
 // and could not otherwise tell that from a stall. A holder whose disk hangs falls silent, once its memory for puts is
 // full.
-class LoaderPulse {
+class LoaderHeartbeat {
  public:
-  explicit LoaderPulse(Endpoint& endpoint, Duration period = std::chrono::seconds(4));
+  explicit LoaderHeartbeat(Endpoint& endpoint, Duration period = std::chrono::seconds(4));
 
   void note_stored() { stored_at_ = Clock::now(); }
   // The same pace, but a thread that waits in it counts as taking blocks: it waits for the processor, not the disk.

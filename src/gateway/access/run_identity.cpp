@@ -1,4 +1,4 @@
-#include "gateway/access/place.h"
+#include "gateway/access/run_identity.h"
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
@@ -28,7 +28,7 @@ std::optional<std::string> lock_folder(const std::filesystem::path& folder) {
 
 }  // namespace
 
-Place::Place(Node& node) {
+RunIdentity::RunIdentity(Node& node) {
   const NodeConfig& config = node.config();
   if (std::string boot; std::ifstream("/proc/sys/kernel/random/boot_id") >> boot) {
     std::error_code error;
@@ -52,7 +52,7 @@ Place::Place(Node& node) {
   });
 }
 
-bool Place::has_had(const record::Session& session) const {
+bool RunIdentity::has_had(const record::Session& session) const {
   return std::ranges::any_of(session.marks(), [this](const std::string& mark) {
     return std::ranges::count(marks_, mark) > 0 || std::ranges::count(stopped_, mark) > 0;
   });

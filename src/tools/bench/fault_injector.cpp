@@ -1,4 +1,4 @@
-#include "tools/bench/troublemaker.h"
+#include "tools/bench/fault_injector.h"
 
 #include <csignal>
 #include <future>
@@ -11,8 +11,8 @@
 
 namespace dlvr {
 
-Troublemaker::Troublemaker(const std::filesystem::path& dir, const TroubleOptions& options, double seconds,
-                           uint64_t seed)
+FaultInjector::FaultInjector(const std::filesystem::path& dir, const TroubleOptions& options, double seconds,
+                             uint64_t seed)
     : folder_(dir) {
   const Json cluster = parse_json(read_text(folder_.description()), "cluster.json");
   for (const Json& node : cluster.at("nodes")) {
@@ -24,7 +24,7 @@ Troublemaker::Troublemaker(const std::filesystem::path& dir, const TroubleOption
 }
 
 // Each holder's troubles come in order, but one that is slow to answer must not hold up the others'.
-void Troublemaker::run(Time start) const {
+void FaultInjector::run(Time start) const {
   std::vector<std::shared_future<void>> latest(holders_.size());
   for (const Trouble& trouble : plan_) {
     std::this_thread::sleep_until(start + from_seconds(trouble.at_ms / 1000));
@@ -38,7 +38,7 @@ void Troublemaker::run(Time start) const {
   }
 }
 
-bool Troublemaker::had_down(const std::string& holder, double from_ms, double to_ms) const {
+bool FaultInjector::had_down(const std::string& holder, double from_ms, double to_ms) const {
   constexpr double kRestartMs = 5000;
   bool down = false;
   for (const Trouble& trouble : plan_) {
@@ -49,7 +49,7 @@ bool Troublemaker::had_down(const std::string& holder, double from_ms, double to
   return down;
 }
 
-void Troublemaker::apply(Trouble::Kind kind, const Holder& holder) const {
+void FaultInjector::apply(Trouble::Kind kind, const Holder& holder) const {
   switch (kind) {
     case Trouble::Kind::slow:
       return inject_fault(folder_.root(), holder.name, "slow", kStragglerFactor);
