@@ -11,7 +11,7 @@ from dataclasses import replace
 from typing import TYPE_CHECKING
 
 from .errors import BadVolume
-from .kinship import Kinship, kinship_of
+from .field_match import FieldMatch, field_match_of
 from .quantities import in_units, units_of
 from .volume import Sliceable, Volume
 
@@ -144,11 +144,11 @@ def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
     """Names may count timesteps, as rho_0001 and rho_0002 do. A `stated` field says that any names mean one thing."""
     named = [volume for volume in volumes if volume.field and "field" not in stated]
     others = [volume for volume in named if volume.field != named[0].field]
-    kinships = [kinship_of(volume.field, named[0].field) for volume in others]
+    matches = [field_match_of(volume.field, named[0].field) for volume in others]
     has_times = "times" in stated or all(volume.time is not None for volume in volumes)
-    most = Kinship.UNCLEAR if has_times or Kinship.COUNTED in kinships else Kinship.COUNTED
-    for volume, kinship in zip(others, kinships, strict=True):
-        if kinship > most or (volume.time is not None and volume.time == named[0].time):
+    most = FieldMatch.UNCLEAR if has_times or FieldMatch.COUNTED in matches else FieldMatch.COUNTED
+    for volume, match in zip(others, matches, strict=True):
+        if match > most or (volume.time is not None and volume.time == named[0].time):
             raise BadVolume(
                 f"one array is {named[0].field!r} and another {volume.field!r}, but a dataset is one field. If they "
                 "are the same, name it with --field, or field=."

@@ -9,7 +9,7 @@ _WORDS_OF_TIME = "t|time|timestep|step|it|iter|iteration|cycle|frame|snap|snapsh
 _LETTERS = "a-z\x80-\U0010ffff"
 
 
-class Kinship(enum.IntEnum):
+class FieldMatch(enum.IntEnum):
     """The gateway and `dlvr ingest` draw the same lines."""
 
     SAME = enum.auto()
@@ -18,21 +18,21 @@ class Kinship(enum.IntEnum):
     OTHER = enum.auto()  # rho and p, B1 and B2, or Ni56 and Ni58.
 
 
-def _of_numbers(text: str, a: str, b: str) -> Kinship:
+def _of_numbers(text: str, a: str, b: str) -> FieldMatch:
     """Two numbers that follow the same text."""
     if a == b:
-        return Kinship.SAME
+        return FieldMatch.SAME
     is_of_time = re.search(f"(^|[^{_LETTERS}])({_WORDS_OF_TIME})[^{_LETTERS}]*$", text.lower())
     is_padded = any(len(number) > 1 and number[0] == "0" for number in (a, b))
     if text in ("", ".") or is_of_time or is_padded or min(len(a), len(b)) > 2:
-        return Kinship.COUNTED
+        return FieldMatch.COUNTED
     if re.match(f"[{_LETTERS}]", text[-1].lower()):
-        return Kinship.OTHER
-    return Kinship.COUNTED if max(len(a), len(b)) > 1 else Kinship.UNCLEAR
+        return FieldMatch.OTHER
+    return FieldMatch.COUNTED if max(len(a), len(b)) > 1 else FieldMatch.UNCLEAR
 
 
-def kinship_of(a: str, b: str) -> Kinship:
+def field_match_of(a: str, b: str) -> FieldMatch:
     ours, theirs = re.split("([0-9]+)", a), re.split("([0-9]+)", b)
     if ours[::2] != theirs[::2]:
-        return Kinship.OTHER
-    return max(map(_of_numbers, ours[::2], ours[1::2], theirs[1::2]), default=Kinship.SAME)
+        return FieldMatch.OTHER
+    return max(map(_of_numbers, ours[::2], ours[1::2], theirs[1::2]), default=FieldMatch.SAME)
