@@ -29,22 +29,31 @@ def _bugs_logged_by(cluster: Cluster) -> list[str]:
     return [f"{log}: {line}" for log in logs for line in BUG.findall(log.read_text(errors="replace"))]
 
 
-def _claim_ports(cluster: Cluster) -> list[socket.socket]:
+class _ClusterThatKeepsItsPorts(Cluster):
     """Binds the first port of each of its blocks, or another test's `dlvr up` could take one whose nodes are down."""
-    configs = "".join(node.config_file.read_text() for node in cluster.nodes)
-    firsts = {int(port) // BLOCK_PORTS * BLOCK_PORTS for port in re.findall(r"127\.0\.0\.1:(\d+)", configs)}
-    return [wait_for(partial(socket.create_server, ("127.0.0.1", port)), f"port {port}") for port in firsts]
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self.claims: dict[int, socket.socket] = {}
+
+    def up(self, *options: object) -> None:
+        """Holders that are added later get a block of their own."""
+        known = {node.id for node in self.nodes}
+        super().up(*options)
+        configs = "".join(node.config_file.read_text() for node in self.nodes if node.id not in known)
+        firsts = {int(port) // BLOCK_PORTS * BLOCK_PORTS for port in re.findall(r"127\.0\.0\.1:(\d+)", configs)}
+        for port in firsts - self.claims.keys():
+            self.claims[port] = wait_for(partial(socket.create_server, ("127.0.0.1", port)), f"port {port}")
 
 
-def _clusters(folders: pytest.TempPathFactory) -> Iterator[StartCluster]:
-    started: list[Cluster] = []
-    claims: list[socket.socket] = []
+def _clusters(request: pytest.FixtureRequest, folders: pytest.TempPathFactory) -> Iterator[StartCluster]:
+    started: list[_ClusterThatKeepsItsPorts] = []
+    sharing = NO_SHARING if request.node.get_closest_marker("no_sharing") else ()
 
     def start(*options: object, holders: int = 6, gateways: int = 1, groups: int = 3) -> Cluster:
-        cluster = Cluster(folders.mktemp("cluster"))
+        cluster = _ClusterThatKeepsItsPorts(folders.mktemp("cluster"))
         started.append(cluster)
-        cluster.up("--holders", holders, "--gateways", gateways, "--groups", groups, "--faults", *NO_SHARING, *options)
-        claims.extend(_claim_ports(cluster))
+        cluster.up("--holders", holders, "--gateways", gateways, "--groups", groups, "--faults", *sharing, *options)
         return cluster
 
     yield start
@@ -54,21 +63,23 @@ def _clusters(folders: pytest.TempPathFactory) -> Iterator[StartCluster]:
         cluster.run("down", check=False)
         for folder in "data", "snapshots":
             shutil.rmtree(cluster.dir / folder, ignore_errors=True)
-    for claim in claims:
-        claim.close()
+        for claim in cluster.claims.values():
+            claim.close()
     assert [bug for cluster in started for bug in _bugs_logged_by(cluster)] == []
 
 
 @pytest.fixture
-def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartCluster]:
+def start_cluster(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartCluster]:
     """start_cluster("--set", "repair_grace_s=1", holders=9) gives a serving cluster, for one test."""
-    yield from _clusters(tmp_path_factory)
+    yield from _clusters(request, tmp_path_factory)
 
 
 @pytest.fixture(scope="module")
-def start_module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartCluster]:
+def start_module_cluster(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[StartCluster]:
     """The same, for a fixture that a whole file shares."""
-    yield from _clusters(tmp_path_factory)
+    yield from _clusters(request, tmp_path_factory)
 
 
 @pytest.fixture

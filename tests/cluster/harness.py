@@ -25,7 +25,7 @@ Json = dict[str, Any]
 T = TypeVar("T")
 
 DLVR = Path(os.environ.get("DLVR", Path(__file__).parents[2] / "build/bin/dlvr")).absolute()
-# Most tests ask for one view again and again, to see a fault or to make load. A later --set takes this back.
+# For asking for one view again and again, to see a fault or to make load. A later --set takes this back.
 NO_SHARING = "--set", "gateway.recent_frames_mb=0"
 
 
@@ -153,7 +153,8 @@ class Node:
     def wipe(self) -> None:
         """Kills it, and empties its folder."""
         self.kill()
-        shutil.rmtree(self.dir)
+        # A member's learner outlives it for a moment, and may still add or rename a file.
+        wait_for(lambda: shutil.rmtree(self.dir) is None, f"{self.id}'s folder to go")
         self.dir.mkdir()
 
     def snapshot(self) -> None:

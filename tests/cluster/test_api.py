@@ -159,6 +159,8 @@ def test_a_frame_with_the_default_limit_is_denied_unless_the_catalog_is_slow(
         assert time.monotonic() - began > 0.1, "it did not wait for the catalog"
 
 
+@pytest.mark.no_sharing
+@pytest.mark.timed
 def test_a_frame_is_refused_while_its_summaries_would_take_too_long(start_cluster: StartCluster) -> None:
     cluster = start_cluster(gateways=1)
     cluster.run("synth", "--dataset", "nova", "--shape", 256, "--block", 16, "--timesteps", 2)
@@ -310,6 +312,7 @@ def test_frames_keep_their_order_when_some_requests_wait_for_the_catalog(cluster
     check_order(stream.until_ended(20), 20)
 
 
+@pytest.mark.no_sharing
 def test_a_client_that_does_not_read_gets_only_the_newest_frames_and_holds_nobody_up(cluster: Cluster) -> None:
     small_buffer = [(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)]
     with contextlib.closing(Stream(cluster, cluster.token, sockopt=small_buffer)) as idle:
@@ -339,6 +342,7 @@ def test_hanging_up_ends_a_posted_frame(cluster: Cluster) -> None:
             cluster.fault("slow", holder, 1)
 
 
+@pytest.mark.no_sharing
 def test_streams_that_vanish_in_mid_frame_or_during_a_cut_leave_nothing_behind(cluster: Cluster) -> None:
     gateway = cluster.gateways[0]
     streams = [Stream(cluster, cluster.token) for _ in range(30)]

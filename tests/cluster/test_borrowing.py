@@ -12,6 +12,8 @@ from uploads import status_of
 
 REQUEST = {"dataset": "hot", "width": 768, "limit_ms": 60_000, "transfer": {"layers": 3}}
 
+pytestmark = pytest.mark.timed
+
 
 def load_on_slow_holders(cluster: Cluster, seed: int) -> list[Node]:
     """Makes a dataset of one block, and gives its three holders."""

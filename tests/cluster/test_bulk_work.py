@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import dlvr
 from harness import StartCluster, wait_for
@@ -15,6 +16,7 @@ from test_saving import all_block_bytes_on
 from uploads import is_saved
 
 
+@pytest.mark.timed
 def test_a_frame_does_not_queue_behind_plans_for_loading(start_cluster: StartCluster) -> None:
     """Its automatic range needs a histogram, and each plan a layout of 262,144 blocks."""
     cluster, timesteps = start_cluster(), 24

@@ -28,6 +28,8 @@ FOG = np.ones((32, 32, 32), np.float32)
 LIMIT_MS = 5000
 GRACE_S = 0.2
 
+pytestmark = pytest.mark.timed
+
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster: StartCluster) -> Cluster:
@@ -152,6 +154,7 @@ def test_opacity_follows_unequal_cells(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize(("side", "near", "far"), [(-1, 0, 2), (1, 2, 0)])
+@pytest.mark.no_sharing
 def test_the_nearer_colour_dominates_whoever_answers_first(cluster: Cluster, side: int, near: int, far: int) -> None:
     ingest(cluster, "halves", (np.indices((32, 32, 128))[2] >= 64).astype(np.float32))
     transfer = {"scale": "linear", "unit_length": 64, "points": [[0, 1, 0, 0, 1], [1, 0, 0, 1, 1]]}

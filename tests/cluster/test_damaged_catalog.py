@@ -16,6 +16,8 @@ from uploads import Noise, block_bytes_on, in_parallel, is_saved, status_of
 BLOCK = 21
 CHECKSUM_BYTES = 13
 
+pytestmark = pytest.mark.no_sharing
+
 
 def set_aside_on(holder: Node) -> float:
     return holder.metrics()['dlvr_stored_bytes{kind="set_aside"}']

@@ -18,6 +18,8 @@ GRID = (9, 3, 2)  # Long enough for all three tiers of regions.
 BLOCKS = list(itertools.product(*map(range, reversed(GRID))))  # (z, y, x), in order of id.
 BLOCK_PATH = "/v1/datasets/rot/timesteps/0/blocks/{}"
 
+pytestmark = pytest.mark.no_sharing
+
 
 def volume(seed: int) -> Volume:
     coarse = np.random.default_rng(seed).random([2 * side for side in reversed(GRID)], dtype=np.float32)

@@ -157,6 +157,7 @@ def test_the_viewer_enlarges_a_smaller_png_and_says_what_it_is(cluster, browser)
     assert browser.run("return arguments[0].toDataURL()", browser["overlay"]) == overlay
 
 
+@pytest.mark.timed
 def test_bench_checks_and_counts_fewer_rays(cluster):
     traffic = "--dataset", "nova", "--users", 8, "--rate", 2, "--seconds", 3, "--size", 256, "--drags", 0
     result = json.loads(cluster.run("bench", *traffic, "--json", check=False).stdout)

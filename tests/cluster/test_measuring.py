@@ -14,6 +14,8 @@ from harness import Cluster, StartCluster, manifest_of, wait_for
 
 VIEW = {"dataset": "nova", "limit_ms": 2000, "width": 128, "height": 128}
 
+pytestmark = [pytest.mark.no_sharing, pytest.mark.timed]
+
 
 def usual_speed(cluster: Cluster) -> float:
     return statistics.median(holder.metrics()["dlvr_holder_speed"] for holder in cluster.holders)

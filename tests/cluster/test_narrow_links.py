@@ -45,6 +45,8 @@ NOISE: Json = {
 # Two voxels fill the picture, so it compresses well.
 SMOOTH: Json = NOISE | {"camera": NOISE["camera"] | {"ortho_height": 2}}
 
+pytestmark = [pytest.mark.no_sharing, pytest.mark.timed]
+
 
 def with_noise(cluster: Cluster) -> Cluster:
     np.save(cluster.dir / "noise.npy", np.random.default_rng(1).random((1, SIDE, SIDE), np.float32))

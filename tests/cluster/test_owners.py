@@ -17,6 +17,8 @@ from harness import Cluster, Json, Node, StartCluster, dlvr, manifest_of, wait_f
 
 VIEW = {"dataset": "nova", "limit_ms": 60_000, "full_detail": True, "width": 256, "height": 256}
 
+pytestmark = pytest.mark.no_sharing
+
 
 @contextlib.contextmanager
 def running(*command: object) -> Iterator[int]:
@@ -44,6 +46,7 @@ def is_starved(holder: Node) -> bool:
     return metrics["dlvr_holder_starved_seconds"] > 0 or metrics["dlvr_holder_cores"] < 0.1
 
 
+@pytest.mark.timed
 def test_a_holder_leaves_its_core_to_the_owner_says_so_and_comes_back(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 64, "--block", 16)

@@ -18,6 +18,8 @@ from harness import Cluster, Json, StartCluster, manifest_of
 FRAME: Json = {"dataset": "nova", "width": 720, "height": 720, "limit_ms": 4000}
 PAUSE_S = 5
 
+pytestmark = [pytest.mark.no_sharing, pytest.mark.timed]
+
 
 class Script:
     def __init__(self, cluster: Cluster, address: str) -> None:

@@ -23,6 +23,8 @@ TRUTH = "--synth", "nova", *VOLUME
 NO_REGIONS = "--set", "region_copies=0,0,0"
 VIEW = {"dataset": "nova", "timestep": 0, "limit_ms": 2000, "width": 128, "height": 128}
 
+pytestmark = pytest.mark.timed
+
 
 def start(start_cluster: StartCluster, *options: object) -> Record:
     cluster = start_cluster("--set", "log_level=debug", *options, holders=9)
@@ -104,6 +106,7 @@ def test_frames_keep_their_promises_when_large_bricks_do_not_fit_the_cache(start
     assert any(0 in frame.fields["blocks"]["level"] for one in record.exchanges for frame in one.frames)
 
 
+@pytest.mark.no_sharing
 def test_the_holders_logs_bear_out_every_event_and_no_forged_one(start_cluster: StartCluster) -> None:
     record = start(start_cluster, "--slowdown", "5:5", *NO_REGIONS)
     homes = [record.cluster.node(name) for name in homes_of(record.cluster, 21)]
@@ -161,6 +164,7 @@ def test_a_gateway_that_has_just_started_blames_no_holder_that_it_has_yet_to_rea
     assert broken_promises(record, *TRUTH) == []
 
 
+@pytest.mark.no_sharing
 def test_a_stalled_catalog_delays_neither_frames_nor_refusals(start_cluster: StartCluster) -> None:
     record = start(start_cluster)
     cluster, brief = record.cluster, {**VIEW, "limit_ms": 500}
@@ -174,6 +178,7 @@ def test_a_stalled_catalog_delays_neither_frames_nor_refusals(start_cluster: Sta
     assert first_ready.frames
 
 
+@pytest.mark.no_sharing
 def test_a_stalled_log_delays_no_frame(start_cluster: StartCluster) -> None:
     record = start(start_cluster)
     (gateway,) = record.cluster.gateways
@@ -204,6 +209,7 @@ def test_a_gateway_that_starts_without_the_catalog_hangs_up_on_users(start_clust
     wait_for(lambda: cluster.call("POST", "/v1/frames", VIEW).status == 200, "a frame")
 
 
+@pytest.mark.no_sharing
 def test_a_slow_client_does_not_get_others_refused(start_cluster: StartCluster) -> None:
     record = start(start_cluster)
     url, large = urlsplit(record.cluster.gateways[0].url), {**VIEW, "width": 1024, "height": 1024}

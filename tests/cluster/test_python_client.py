@@ -156,6 +156,7 @@ def ahead_of_other_processes() -> Iterator[None]:
 
 
 @pytest.mark.parametrize("streamed", [False, True])
+@pytest.mark.timed
 def test_failover_and_then_late(start_cluster: StartCluster, streamed: bool) -> None:
     cluster = with_nova(start_cluster(gateways=3))
     first, *others = cluster.gateways
@@ -185,6 +186,7 @@ def test_failover_and_then_late(start_cluster: StartCluster, streamed: bool) -> 
     assert render(20_000).final
 
 
+@pytest.mark.timed
 def test_missing_blocks_warn_and_fail_full_detail(start_cluster: StartCluster) -> None:
     cluster = with_nova(start_cluster(holders=3))
     for holder in cluster.holders:

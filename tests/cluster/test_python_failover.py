@@ -120,6 +120,7 @@ def test_a_read_leaves_a_connection_that_a_relay_has_forgotten(start_cluster: St
         ),
     ],
 )
+@pytest.mark.timed
 def test_a_frame_leaves_an_idle_connection_that_a_relay_has_forgotten(
     start_cluster: StartCluster, limit_ms: int, round_trip_s: float
 ) -> None:

@@ -76,6 +76,7 @@ def test_a_gateway_without_the_catalog_denies_no_upload_a_name_that_is_in_use_ag
     assert Noise(cluster, side=2, seed=2).put(0, gateway=1) == 503
 
 
+@pytest.mark.no_sharing
 def test_a_gateway_without_the_catalog_hears_of_recalls_and_serves_the_rest(start_cluster: StartCluster) -> None:
     cluster = cluster_with_one_thread_to_the_catalog(start_cluster)
     doomed, kept = saved(cluster, "doomed"), saved(cluster, "kept")
@@ -96,6 +97,7 @@ def test_a_gateway_without_the_catalog_hears_of_recalls_and_serves_the_rest(star
 
 
 @pytest.mark.parametrize(("trouble", "wait_s"), [("stalled", 0), ("stalled", 0.3), ("cut", 0)])
+@pytest.mark.timed
 def test_requests_that_await_a_gateway_meet_what_it_has_missed(
     start_cluster: StartCluster, trouble: str, wait_s: float
 ) -> None:
@@ -119,6 +121,7 @@ def test_requests_that_await_a_gateway_meet_what_it_has_missed(
 
 
 @pytest.mark.parametrize("drains_end", [True, False])
+@pytest.mark.no_sharing
 def test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now(
     start_cluster: StartCluster, drains_end: bool
 ) -> None:
@@ -181,6 +184,7 @@ def test_a_deletion_that_may_not_hold_everywhere_is_not_acknowledged(start_clust
     assert cluster.call("PUT", "/v1/datasets/second", description).status < 300
 
 
+@pytest.mark.no_sharing
 def test_frames_outlast_the_lease_while_the_catalog_stalls_and_holders_restart(start_cluster: StartCluster) -> None:
     cluster = start_cluster(gateways=2)
     noise = saved(cluster, "noise")
@@ -246,6 +250,7 @@ def test_a_gateway_that_missed_its_retirement_serves_nobody(start_cluster: Start
         cluster.catalog[0].resume()
 
 
+@pytest.mark.no_sharing
 def test_a_gateway_retires_itself_while_its_users_draw(start_cluster: StartCluster) -> None:
     cluster = start_cluster(gateways=2)
     noise = saved(cluster, "noise")

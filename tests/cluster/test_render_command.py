@@ -137,6 +137,7 @@ def test_saving_neither_drops_an_acl_nor_adds_one(cluster: Cluster, saver: str, 
     assert (rights(), os.listdir("out")) == (before, ["old.png"])
 
 
+@pytest.mark.timed
 def test_missing_blocks_warn_and_fail_a_figure(cluster: Cluster) -> None:
     for holder in cluster.holders:
         holder.kill()

@@ -10,6 +10,8 @@ import pytest
 from harness import Cluster, Node, StartCluster, wait_for
 from uploads import Noise, block_bytes_on, copies_on, director_of, is_saved, meanwhile, status_of
 
+pytestmark = pytest.mark.no_sharing
+
 
 def busiest(cluster: Cluster) -> Node:
     return max(cluster.holders, key=block_bytes_on)

@@ -5,9 +5,12 @@ from __future__ import annotations
 import contextlib
 import socket
 
+import pytest
+
 from harness import StartCluster
 
 
+@pytest.mark.timed
 def test_every_gateway_dials_a_holder_as_soon_as_it_starts(start_cluster: StartCluster) -> None:
     """Their last dials get no answer, as from a machine that is off, and have yet to be given up."""
     cluster = start_cluster(holders=3, gateways=3)

@@ -11,6 +11,8 @@ import pytest
 from harness import Cluster, Node, StartCluster, wait_for
 from uploads import MARGIN, Noise, block_bytes_on, director_of, in_parallel, is_saved, meanwhile, status_of
 
+pytestmark = pytest.mark.no_sharing
+
 
 def test_survives_every_pair_of_its_holders(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")

@@ -7,6 +7,8 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import Cluster, StartCluster, wait_for
 from promises import broken_promises, check_manifests, check_pictures
 from recording import Record
@@ -18,7 +20,7 @@ VIEW = {"dataset": "nova", "timestep": 0, "limit_ms": 60_000, "width": 256, "hei
 
 
 def start(start_cluster: StartCluster, *options: object) -> Record:
-    cluster = start_cluster("--set", "gateway.recent_frames_mb=128", "--set", "log_level=debug", *options)
+    cluster = start_cluster("--set", "log_level=debug", *options)
     cluster.run("synth", "--dataset", "nova", *VOLUME)
     return Record(cluster)
 
@@ -31,6 +33,7 @@ def token_for(cluster: Cluster, name: str) -> str:
     return cluster.call("POST", "/v1/tokens", {"name": name, "rights": "read"}).json()["token"]
 
 
+@pytest.mark.timed
 def test_thirty_users_of_one_view_cost_what_one_does_and_later_ones_nothing(start_cluster: StartCluster) -> None:
     record = start(start_cluster, "--slowdown", "4:4")
     cluster = record.cluster
@@ -85,6 +88,7 @@ def test_a_revoked_token_loses_its_own_frame_and_nobody_elses(start_cluster: Sta
     assert cluster.call("POST", "/v1/frames", large, token=token).status == 401
 
 
+@pytest.mark.timed
 def test_shared_frames_keep_their_promises_while_users_come_and_go_and_holders_fail(
     start_cluster: StartCluster,
 ) -> None:

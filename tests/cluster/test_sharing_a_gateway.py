@@ -27,6 +27,8 @@ from uploads import Noise, is_saved, meanwhile
 BLOCK_BYTES = 4 * 272**3
 SMALL = {"dataset": "nova", "width": 64, "limit_ms": 30_000}
 
+pytestmark = pytest.mark.no_sharing
+
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster: StartCluster) -> Cluster:
@@ -142,6 +144,7 @@ def test_dripping_uploads_keep_no_other_user_out(cluster: Cluster, users: int) -
     wait_for(lambda: bytes_held(cluster) == 0, "all room to come free")
 
 
+@pytest.mark.timed
 def test_blocks_yield_a_narrow_link_to_frames_and_still_arrive(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--gateway-mbit", 200)
     cluster.run("synth", "--dataset", "nova", "--shape", 64, "--block", 16)
@@ -196,6 +199,7 @@ def test_an_upload_that_waits_holds_up_no_read(start_cluster: StartCluster) -> N
         assert not select.select([upload.sock], [], [], 0)[0], "the reads waited for the upload to end"
 
 
+@pytest.mark.timed
 def test_a_large_upload_on_a_narrow_link_holds_up_no_read(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--gateway-mbit", 30, holders=3)
     old, new = Noise(cluster, side=1, name="old").put_all(), Noise(cluster, side=1, block=128, name="new")

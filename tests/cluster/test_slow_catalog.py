@@ -22,6 +22,8 @@ from uploads import Noise
 WAKES = 5  # A busy machine can spoil one, by keeping a node from its processor.
 KEEP_NO_SUMMARIES = "--set", "gateway.summaries_mb=0", "--set", "gateway.summaries_disk_mb=0"
 
+pytestmark = pytest.mark.no_sharing
+
 
 def test_summaries_that_take_seconds_to_cross_the_link_arrive(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(holders=3)
@@ -32,6 +34,7 @@ def test_summaries_that_take_seconds_to_cross_the_link_arrive(start_cluster: Sta
     wait_for(lambda: cluster.gateways[0].metrics()["dlvr_timesteps_in_memory"], "a megabyte of summaries", 120)
 
 
+@pytest.mark.timed
 def test_a_frame_is_refused_at_once_if_summaries_have_been_slower_than_its_limit(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -108,6 +111,7 @@ def test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog(start_cluster
     assert cluster.call("POST", "/v1/frames", again).status == 200
 
 
+@pytest.mark.timed
 def test_a_long_frame_is_refused_at_once_when_the_catalog_stalls(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*KEEP_NO_SUMMARIES, holders=3)
     noise = Noise(cluster, side=1).put_all()
@@ -165,6 +169,7 @@ def test_a_frame_is_refused_at_once_if_the_catalog_stalls_amid_its_summaries(
         assert time.monotonic() - began < 0.2
 
 
+@pytest.mark.timed
 def test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -202,6 +207,7 @@ def test_a_revoked_token_is_refused_without_asking_a_slow_catalog(start_cluster:
         wait_for(is_refused_sooner, "a refusal that is quicker than the catalog", timeout_s=30)
 
 
+@pytest.mark.timed
 def test_a_frame_with_an_unknown_token_is_refused_at_once_while_the_catalog_stalls(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
 
@@ -259,6 +265,7 @@ def test_a_revocation_is_answered_in_twenty_seconds_while_the_catalog_is_slow(st
         assert connection.getresponse().status in (200, 503)
 
 
+@pytest.mark.timed
 def test_a_short_frame_does_not_wait_for_a_slow_catalog_to_deny_its_dataset(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:
@@ -287,6 +294,7 @@ def refuses_every_hopeless_frame_at_once(noise: Noise) -> bool:
     return are_refused and statistics.median(seconds for _, seconds in answers) < 0.2
 
 
+@pytest.mark.timed
 def test_a_gateway_that_wakes_beside_a_slow_catalog_still_refuses_in_time(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -318,6 +326,7 @@ def test_a_gateway_that_wakes_beside_a_slow_catalog_still_refuses_in_time(
     assert any(wakes_and_refuses() for _ in range(WAKES))
 
 
+@pytest.mark.timed
 def test_a_gateway_that_wakes_without_the_catalog_still_refuses_in_time(start_cluster: StartCluster) -> None:
     def wakes_and_refuses() -> bool:
         cluster = start_cluster("--set", "gateway.link_mbit=8", holders=3)

@@ -84,6 +84,7 @@ def test_a_slow_catalog_makes_nothing_seem_absent(cluster: Cluster, leader: Memb
         assert answer.result().status == 200
 
 
+@pytest.mark.timed
 def test_a_denial_from_memory_says_so(cluster: Cluster) -> None:
     # With no proxy: on busy cores that makes the member seem too far away to tell whether it is silent.
     cluster.gateways[1].keep_first("endpoints")

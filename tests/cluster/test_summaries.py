@@ -15,6 +15,8 @@ from member_proxy import proxies_for
 TIMESTEPS = 3
 READY = "dlvr/1/stored/ready/"
 
+pytestmark = pytest.mark.no_sharing
+
 
 def ingest(cluster, seed=1, side=256, timesteps=TIMESTEPS):
     files = [cluster.dir / f"{timestep}.npy" for timestep in range(timesteps)]

@@ -32,6 +32,7 @@ def assert_whole_and_right(cluster, client, colours):
         assert [kind for frame in frames for kind in violations(cluster, frame.png)] == []
 
 
+@pytest.mark.no_sharing
 def test_colours_cross_no_link_if_they_lie_beside_and_are_fetched_if_not(start_cluster):
     cluster = start_cluster("--set", "policy.schedule=borrow:1e9", holders=12)
     client = loaded(cluster, timesteps=2)
@@ -84,6 +85,7 @@ def test_a_frame_names_its_colours_and_refuses_those_that_do_not_fit(start_clust
     assert before["colour_dataset_id"] != after["colour_dataset_id"] == again["id"]
 
 
+@pytest.mark.timed
 def test_idle_holders_borrow_both_fields_for_a_close_view(start_cluster):
     cluster = start_cluster("--set", "region_copies=0,0,0", holders=7)
     homes = load_on_slow_holders(cluster, seed=1)
@@ -95,6 +97,7 @@ def test_idle_holders_borrow_both_fields_for_a_close_view(start_cluster):
 
 
 @pytest.mark.parametrize("place", [("--beside", "nova"), ()], ids=["beside", "apart"])
+@pytest.mark.timed
 def test_they_keep_their_promises_while_holders_fail(start_cluster, place):
     cluster = start_cluster("--set", "log_level=debug", "--slowdown", "4:40", "--rtt-ms", 20, holders=9)
     volume = "--shape", 64, "--block", 16

@@ -110,6 +110,7 @@ def test_a_refusal_is_told_in_plain_words_and_offers_a_limit(browser: Browser, s
     wait_for(lambda: browser.sent[-1]["limit_ms"] > 100, "a request with the longer limit")
 
 
+@pytest.mark.timed
 def test_missing_blocks_cannot_be_missed(browser: Browser, start_cluster: StartCluster) -> None:
     cluster = with_nova(start_cluster("--set", "repair_grace_s=600", "--set", "region_copies=0,0,0", holders=9))
     browser.sign_in(link(cluster, limit_ms=5000), cluster.token)
@@ -220,6 +221,7 @@ def test_each_control_changes_its_part_of_the_request(page: Browser) -> None:
     assert after(mouse().double_click().perform)["transfer"]["curve"] == automatic["curve"][:-1]
 
 
+@pytest.mark.timed
 def test_failed_holders_are_told_of_until_they_return(browser: Browser, start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", "--set", "region_copies=0,0,9", holders=9)
     cluster.run("synth", "--dataset", "nova", "--shape", 64, "--block", 16)
@@ -344,6 +346,8 @@ def test_labels_stand_out_from_a_bright_picture_and_a_log_bar_has_its_decades(
         assert np.median(greys(label)) < 80 and greys(label).max() > 180
 
 
+@pytest.mark.no_sharing
+@pytest.mark.timed
 def test_play_shows_no_previews_and_a_saved_one_says_so(browser: Browser, start_cluster: StartCluster) -> None:
     cluster = with_nova(start_cluster("--slowdown", "10:10", holders=3))
     browser.sign_in(link(cluster), cluster.token)
@@ -372,6 +376,8 @@ def test_play_shows_no_previews_and_a_saved_one_says_so(browser: Browser, start_
     assert browser.run("return tap.labels") == labels
 
 
+@pytest.mark.no_sharing
+@pytest.mark.timed
 def test_a_coarse_frame_is_explained_in_pythons_words(browser: Browser, start_cluster: StartCluster) -> None:
     cluster = start_cluster("--slowdown", "30:30", holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 128, "--block", 32, "--wait", 0)

@@ -20,6 +20,8 @@ window.fetch = async (url, options) => {
 };
 """
 
+pytestmark = pytest.mark.timed
+
 
 def slow_holders(cluster: Cluster, factor: int) -> None:
     for holder in cluster.holders:
@@ -29,7 +31,7 @@ def slow_holders(cluster: Cluster, factor: int) -> None:
 @pytest.fixture
 def cluster(start_cluster: StartCluster) -> Cluster:
     """Its holders are far too slow for full detail in 2 s."""
-    cluster = start_cluster("--set", "gateway.recent_frames_mb=128", holders=3)
+    cluster = start_cluster(holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 256, "--block", 32)
     slow_holders(cluster, 100)
     return cluster
