@@ -55,7 +55,8 @@ struct Offer {
   void add_reading(std::span<const BrickNeed> bricks, const HolderModel& holder, Priority priority, Time now) {
     double effort = 0, misses = 0, coming_s = 0;
     for (const auto& [tag, read_class, count, bytes] : bricks) {
-      const bool is_warm = tag && holder.is_warm(*tag), is_coming = tag && !is_warm && holder.is_coming(*tag);
+      const bool is_warm = tag && holder.bricks.is_warm(*tag),
+                 is_coming = tag && !is_warm && holder.bricks.is_coming(*tag);
       const ReadCost& cost = (is_warm || is_coming ? holder.reads.warm : holder.reads.cold)[read_class];
       effort += bytes * cost.effort;
       share.disk_seconds += bytes * cost.disk_s;
@@ -342,7 +343,7 @@ void Assigner::book(const Sharing& sharing, Time now) {
     holder.processor.book(sharing.priority, share.seconds, now);
     holder.disk.book(sharing.priority, share.disk_seconds, now);
     holder.link.book(sharing.priority, share.link_seconds, now);
-    holder.expect(share.cold);
+    holder.bricks.expect(share.cold);
     holder.last_booked = now;
     holder.note_style(ranked_view_.style());
     book_lender(share, sharing.priority, holders_, now);

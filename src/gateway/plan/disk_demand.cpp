@@ -30,7 +30,7 @@ bool is_in_memory(const ReadyTimestep& timestep, BlockId block, Level level, con
   return std::ranges::any_of((*timestep.replicas)[block], [&](HolderId id) {
     if (id >= fleet.holders().size()) return false;
     const HolderModel& holder = fleet.holders()[id];
-    return holder.standing == Standing::well && (holder.is_warm(tag) || holder.is_coming(tag));
+    return holder.standing == Standing::well && (holder.bricks.is_warm(tag) || holder.bricks.is_coming(tag));
   });
 }
 

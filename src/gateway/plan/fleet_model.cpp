@@ -24,13 +24,6 @@ void Backlog::book(Priority priority, double seconds, Time now) {
     end = std::max(end, now) + from_seconds(std::min(seconds, 1e4));
 }
 
-void HolderModel::expect(std::span<const BrickTag> coming) {
-  if (coming.empty()) return;
-  LargeBricks more = bricks ? *bricks : LargeBricks{};
-  more.coming.insert(more.coming.end(), coming.begin(), coming.end());
-  bricks = std::make_shared<const LargeBricks>(std::move(more));
-}
-
 // A spell with few tasks mostly shows the loop's other work, so each counts by its tasks.
 void LoopModel::note_busy(double seconds) {
   constexpr double kTellingTasks = 1000;
@@ -72,7 +65,7 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, std::shared_ptr<
   prices.note_market(load.market);
   holder.reads = load.reads;
   holder.link_s_per_byte = load.link_bytes_per_s > 0 ? 1 / load.link_bytes_per_s : 0;
-  holder.bricks = std::move(bricks);
+  holder.bricks.set(std::move(bricks));
   const bool orders_unseen = now < holder.last_booked + holder.round_trip + kReportLag;
   const auto update = [&](Time& free_at, double backlog_s) {
     const Time reported = now + from_seconds(std::min(backlog_s, 1e4)) - holder.round_trip;

@@ -10,6 +10,7 @@
 
 #include "common/protocol/work.h"
 #include "common/volume/region_map.h"
+#include "gateway/plan/known_bricks.h"
 #include "gateway/plan/link_model.h"
 #include "gateway/plan/loan_directory.h"
 #include "gateway/plan/prices.h"
@@ -40,19 +41,16 @@ struct HolderModel {
   bool is_starved = false;  // Its owner has its cores. What it gets comes in fits, and cannot be planned with.
   ReadCosts reads;
   double link_s_per_byte = 0;
-  std::shared_ptr<const LargeBricks> bricks;  // Null for none. Reads that have been booked since count as coming.
   Duration round_trip{};
   Backlog processor, disk, link;
   Time last_booked, last_heard;
   std::array<Style, 16> styles{};  // The last that it was sent, as many as a connection keeps.
+  KnownBricks bricks;
 
   bool has_style(Style style) const { return std::ranges::count(styles, style) > 0; }
   void note_style(Style style) {
     if (!has_style(style)) *std::shift_left(styles.begin(), styles.end(), 1) = style;
   }
-  bool is_warm(BrickTag brick) const { return bricks && std::ranges::binary_search(bricks->warm, brick); }
-  bool is_coming(BrickTag brick) const { return bricks && std::ranges::count(bricks->coming, brick) > 0; }
-  void expect(std::span<const BrickTag> coming);
 };
 
 // What a gateway's own event loop spends on a task, from ordering it to taking its answers.
