@@ -9,6 +9,7 @@ namespace dlvr {
 namespace {
 
 constexpr size_t kSurveySteps = 16, kMostRounds = 4;
+constexpr double kRounding = 1e-9;
 
 // For one grid.
 class CutOptimizer {
@@ -24,7 +25,7 @@ class CutOptimizer {
     }
   }
 
-  CutChoice choose() const {
+  [[gnu::flatten]] CutChoice choose() const {
     const Choice best = improve(survey());
     CutChoice choice{{.grid = grid_}, best.sum.demand, best.sum.error, best.loss};
     for (Level level = 0; level < kCoarsest; ++level) choice.cuts.ends[level] = marks_[best.ends[level]].rank;
@@ -43,7 +44,8 @@ class CutOptimizer {
   struct Choice {
     Ends ends{};
     Step sum;
-    double loss = 0, most_error = HUGE_VAL;  // The second, of any that is better.
+    double loss = HUGE_VAL;
+    double harm = 0, harm_per_error = 0;  // At its own error.
 
     // Detail that costs nothing is taken, even if it seems to gain nothing.
     bool operator<(const Choice& other) const { return std::tie(loss, other.ends) < std::tie(other.loss, ends); }
@@ -62,32 +64,40 @@ class CutOptimizer {
              costs.piece * pieces}};
   }
 
-  // It first moves the cuts into their bounds. A loss that the error alone puts out of the running counts as infinite.
-  Choice judge(Ends ends, double most_error) const {
-    for (Level level = 0; level < kCoarsest; ++level) ends[level] = std::min(ends[level], most_[level]);
-    Step sum = steps_[kCoarsest].back();
-    sum.error += terms_.risk[grid_];
-    for (Level level = 0; level < kCoarsest; ++level) {
-      const Step& step = steps_[level][ends[level]];
-      sum.error += step.error;
-      for (int resource = 0; resource < kResources; ++resource) sum.demand[resource] += step.demand[resource];
-    }
-    if (sum.error > most_error || !terms_.tariff.has_room_for(sum.demand)) return {ends, sum, HUGE_VAL};
-    return {ends, sum, terms_.tariff.harm(sum.error) + terms_.tariff.cost(sum.demand)};
+  // Harm is convex, so its tangent at the best choice is a bound. That rules out most others with no power taken.
+  bool is_clearly_worse(const Step& sum, const Choice& best) const {
+    const double least_harm = best.harm + best.harm_per_error * (sum.error - std::max(best.sum.error, 0.0));
+    return std::max(least_harm, 0.0) + terms_.tariff.least_cost(sum.demand) > (1 + kRounding) * best.loss;
   }
 
-  void consider(const Ends& ends, Choice& best) const {
-    const Choice other = judge(ends, best.most_error);
-    if (!(other < best)) return;
-    best = other;
-    best.most_error = terms_.tariff.error_with_harm(best.loss) + 1e-6;
+  Choice judge(const Ends& ends, const Step& sum) const {
+    const Tariff& tariff = terms_.tariff;
+    if (!tariff.has_room_for(sum.demand)) return {ends, sum};
+    const double harm = tariff.harm(sum.error);
+    return {ends, sum, harm + tariff.cost(sum.demand), harm, tariff.harm_per_error(sum.error, harm)};
+  }
+
+  Step sum_of(const Ends& ends) const {
+    const Step &all = steps_[kCoarsest].back(), &a = steps_[0][ends[0]], &b = steps_[1][ends[1]],
+               &c = steps_[2][ends[2]];
+    const auto demand = [&](Resource of) { return all.demand[of] + a.demand[of] + b.demand[of] + c.demand[of]; };
+    return {all.error + terms_.risk[grid_] + a.error + b.error + c.error,
+            {demand(kHolders), demand(kDisks), demand(kGatewayLink), demand(kGatewayLoop)}};
+  }
+
+  // It first moves the cuts into their bounds.
+  void consider(const Ends& wanted, Choice& best) const {
+    const Ends ends{std::min(wanted[0], most_[0]), std::min(wanted[1], most_[1]), std::min(wanted[2], most_[2])};
+    const Step sum = sum_of(ends);
+    if (is_clearly_worse(sum, best)) return;
+    if (const Choice other = judge(ends, sum); other < best) best = other;
   }
 
   // A level's first blocks split most regions, so a little of it can be a loss where all of it is a gain. Small steps
   // would not find that, so the search begins with every choice among a few marks.
   Choice survey() const {
     const size_t last = marks_.size() - 1, steps = std::clamp<size_t>(last, 1, kSurveySteps);
-    Choice best = judge({}, HUGE_VAL);
+    Choice best = judge({}, sum_of({}));
     for (size_t c = steps + 1; c-- > 0;) {
       for (size_t b = 0; b <= c; ++b) {
         for (size_t a = 0; a <= b; ++a) consider({a * last / steps, b * last / steps, c * last / steps}, best);
@@ -103,11 +113,10 @@ class CutOptimizer {
       for (Level moved = 0; moved < kCoarsest; ++moved) {
         const Ends from = best.ends;
         for (size_t n = 0; n <= most_[moved]; ++n) {
-          Ends ends{};
-          for (Level level = 0; level < kCoarsest; ++level) {
-            ends[level] = level == moved ? n : level < moved ? std::min(from[level], n) : std::max(from[level], n);
-          }
-          consider(ends, best);
+          const auto end = [&](Level level) {
+            return level == moved ? n : level < moved ? std::min(from[level], n) : std::max(from[level], n);
+          };
+          consider({end(0), end(1), end(2)}, best);
         }
       }
       if (best.ends == before) break;

@@ -30,8 +30,6 @@ constexpr double kAgreementSeconds = 0.5;
 
 double Tariff::harm(double error) const { return std::pow(std::max(error, 0.0) + 1, favour + 1) / (favour + 1); }
 
-double Tariff::error_with_harm(double harm) const { return std::pow((favour + 1) * harm, 1 / (favour + 1)) - 1; }
-
 double Tariff::cost(const Seconds& demand) const {
   double sum = 0;
   for (int resource = 0; resource < kResources; ++resource) {

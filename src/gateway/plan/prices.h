@@ -2,6 +2,7 @@
 // resource's backlog is at its target.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "common/protocol/work.h"
@@ -24,9 +25,15 @@ struct Tariff {
   // What a picture with this mean squared error costs its user. It grows faster than the error, so that the resources
   // go to the frames that look worst.
   double harm(double error) const;
-  double error_with_harm(double harm) const;
+  // Its slope, given the harm of that error.
+  double harm_per_error(double error, double harm) const { return (favour + 1) * harm / (std::max(error, 0.0) + 1); }
   // The harm that this demand does to other frames.
   double cost(const Seconds& demand) const;
+  // What it would be if the pass did not raise the price.
+  double least_cost(const Seconds& demand) const {
+    const auto of = [&](Resource resource) { return price[resource] * std::max(demand[resource] - free_s, 0.0); };
+    return of(kHolders) + of(kDisks) + of(kGatewayLink) + of(kGatewayLoop);
+  }
   bool has_room_for(const Seconds& demand) const;
 };
 
