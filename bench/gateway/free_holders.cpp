@@ -71,8 +71,10 @@ class FreeHolder {
       : endpoint_(loop, credentials), load_{speed, speed} {
     load_.link_bytes_per_s = 12.5e6;
     for (BrickTag tag = 0; tag < LargeBricks::kMostListed; ++tag) load_.bricks.warm.push_back(scramble(++bricks_read_));
+    load_.bricks.sort();
     endpoint_.on_accept([this, &machine](const ConnectionPtr& gateway) {
       (gateway_ = gateway)->send(announcement_of(machine.regions));
+      tell_bricks();
       spawn(endpoint_.loop(), beat());
     });
     Router& router = endpoint_.router();
@@ -90,11 +92,20 @@ class FreeHolder {
   std::string listen() { return endpoint_.listen("127.0.0.1:0", Role::gateway); }
 
  private:
+  void tell_bricks() {
+    if (const auto change = told_.change_to(std::make_shared<const LargeBricks>(load_.bricks))) gateway_->send(*change);
+  }
+
+  // It takes the place of the oldest.
+  void read_brick() {
+    std::vector<BrickTag>& warm = load_.bricks.warm;
+    const BrickTag brick = scramble(++bricks_read_), oldest = scramble(bricks_read_ - LargeBricks::kMostListed);
+    warm.erase(std::ranges::lower_bound(warm, oldest));
+    warm.insert(std::ranges::lower_bound(warm, brick), brick);
+    tell_bricks();
+  }
+
   wire::Load load() {
-    LargeBricks bricks = load_.bricks;
-    bricks.sort();
-    if (const auto change = told_.change_to(std::make_shared<const LargeBricks>(std::move(bricks))))
-      gateway_->send(*change);
     for (int n = 0; n < kPriorities; ++n) load_.backlog_s[n] = std::max(to_seconds(free_at_[n] - Clock::now()), 0.0);
     return to_wire(load_);
   }
@@ -117,8 +128,7 @@ class FreeHolder {
 
   Async<> answer(FrameId frame, std::shared_ptr<const Subject> subject, Task task, Time done) {
     co_await sleep_for(done - Clock::now());
-    load_.bricks.warm[bricks_read_ % LargeBricks::kMostListed] = scramble(bricks_read_ + 1);
-    ++bricks_read_;
+    read_brick();
     const PixelRect rect = rect_of(*subject, task);
     TaskResult result{frame, task.id, ResultKind::progress};
     for (StripeMask left = task.stripes; left;) {

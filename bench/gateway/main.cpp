@@ -2,6 +2,7 @@
 // plans, talks TLS to every holder, and composes. Its users are function calls, and it has no catalog.
 #include <CLI/CLI.hpp>
 #include <fmt/core.h>
+#include <malloc.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -182,6 +183,7 @@ int run(int argc, char** argv) {
   app.add_option("--speed", scenario.core_effort_per_s, "Effort a second, of which each holder has 1/12 to 1/120");
   app.add_option("--rtt-ms", config.injected.rtt_ms = 40);
   app.add_option("--schedule", config.policy.schedule);
+  app.add_option("--log-level", config.log_level);
   CLI11_PARSE(app, argc, argv);
   scenario.traffic.users = 2 + 2 * scenario.traffic.rate * seconds_per_request(scenario.traffic);
 
@@ -192,6 +194,7 @@ int run(int argc, char** argv) {
   CredentialFiles::of_cluster(config.keys_dir).save(authority.issue({config.name, config.role, config.group}));
   const std::vector<std::string> addresses = fork_holders(world, authority, config, cores);
   pin(cores, false);
+  mallopt(M_MXFAST, 0);  // As `dlvr gateway` does.
   Node node(config);
   FrameService frames(node);
   run_until_done(node.loop(), play(node, frames, world, addresses));
