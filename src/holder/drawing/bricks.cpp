@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/huge_pages.h"
-#include "image/render/brick.h"
+#include "holder/drawing/tile_source.h"
 
 namespace dlvr {
 namespace {
@@ -27,8 +27,8 @@ struct Decoded {
 
 // A large brick that is drawn once. Its memory then goes back to the spares.
 struct Passing {
-  Passing(std::shared_ptr<SpareBuffers> to, const Geometry& geometry, Voxels voxels)
-      : spares(std::move(to)), brick(geometry, std::move(voxels)) {
+  Passing(std::shared_ptr<SpareBuffers> to, const Geometry& geometry, Voxels target, const BrickSource& source)
+      : spares(std::move(to)), brick(geometry, std::move(target), source) {
     spares->bytes_out += memory_bytes(brick);
   }
   Passing(const Passing&) = delete;
@@ -219,10 +219,8 @@ void BrickReader::keep_decoded(const Job& job, const Fetch& fetch, Held& held) {
   const IndexBox box = tiles.index().grid().voxels();
   const size_t largest = room_for(stored_box(geometry, blocks_of(geometry, fetch.key), fetch.key.region));
   if (spares_->stock_up(largest) || !touch_more(held.memory, room_for(box))) return;
-  Voxels voxels{fetch.key.level, box, std::move(held.memory)};
-  voxels.values.resize(box.count());
-  tiles.decode(held.wanted, box, voxels.values);
-  held.brick = make_brick(geometry, std::move(voxels));
+  held.brick = std::make_shared<Brick>(geometry, Voxels{fetch.key.level, box, std::move(held.memory)},
+                                       tile_source(tiles, held.wanted, box));
   offer_decoded(fetch, tiles, held.wanted, held.brick);
 }
 
@@ -238,12 +236,11 @@ std::shared_ptr<const Brick> BrickReader::decode_once(const Geometry& geometry, 
                                                       const TileSelection& wanted) {
   Voxels voxels{level, tiles.index().crop_to(wanted), {}};
   if (voxels.box.count() == 0) return nullptr;
-  const bool is_large = sizeof(float) * voxels.box.count() >= kLargeBrickBytes;
-  if (is_large) voxels.values = spares_->take(room_for(voxels.box));
-  voxels.values.resize(voxels.box.count());
-  tiles.decode(wanted, voxels.box, voxels.values);
-  if (!is_large) return make_brick(geometry, std::move(voxels));
-  const auto passing = std::make_shared<Passing>(spares_, geometry, std::move(voxels));
+  const BrickSource source = tile_source(tiles, wanted, voxels.box);
+  if (sizeof(float) * voxels.box.count() < kLargeBrickBytes)
+    return std::make_shared<Brick>(geometry, std::move(voxels), source);
+  voxels.values = spares_->take(room_for(voxels.box));
+  const auto passing = std::make_shared<Passing>(spares_, geometry, std::move(voxels), source);
   return {passing, &passing->brick};
 }
 
@@ -263,12 +260,9 @@ std::shared_ptr<const Brick> BrickReader::decode(const Job& job, const Fetch& fe
   const IndexBox box = tiles.index().crop_to(tiles.depths());
   if (!keeps_at_once(fetch, sizeof(float) * room_for(box)))
     return decode_once(geometry, fetch.key.level, tiles, held.wanted);
-  Voxels voxels{fetch.key.level, box, {}};
-  reserve_huge(voxels.values, room_for(box));
-  voxels.values.resize(box.count());
   const TileSelection depths = chooser_for(job, fetch)->usable(tiles.index(), fetch.key.level, tiles.depths());
-  tiles.decode(depths, box, voxels.values);
-  auto brick = make_brick(geometry, std::move(voxels));
+  auto brick =
+      std::make_shared<const Brick>(geometry, Voxels{fetch.key.level, box, {}}, tile_source(tiles, depths, box));
   offer_decoded(fetch, tiles, depths, brick);
   return brick;
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <limits>
 #include <utility>
 
 #include "common/base/check.h"
@@ -49,47 +48,67 @@ HWY_INLINE Floats merge_along_row(const float* from, Pick pick) {
   return kLanes > 1 ? reduce_groups<kSide>(row, pick) : fold<kSide>(row, pick);
 }
 
+// The voxels of a part that each cell has along one axis, counted from the part's first.
+template <int kSide>
+struct CellSpans {
+  CellSpans(const Brick& brick, const IndexBox& part, int axis)
+      : lead(part.low[axis] - brick.voxels.box.low[axis]),
+        length(part.size(axis)),
+        first_cell(std::max(lead - 1, 0) / kSide),
+        end_cell(std::min((lead + length - 1) / kSide + 1, brick.cells.high[axis])) {}
+
+  int first(int cell) const { return std::max(cell * kSide - lead, 0); }
+  int count(int cell) const { return std::min(cell * kSide + kSide + 1 - lead, length) - first(cell); }
+
+  int lead, length, first_cell, end_cell;
+};
+
 // Merges planes, then rows, then neighbours in a row, so that the passes over the most values are the simplest.
 template <int kSide>
-void measure_cells_of(Brick& brick) {
-  const IndexBox &box = brick.voxels.box, &cells = brick.cells;
-  const int64_t width = box.size(0), area = width * box.size(1), row_room = (cells.size(0) + kLanes) * kSide + 1;
-  std::vector<float> planes(2 * (area + row_room)), rows(2 * row_room * cells.size(1));
+void widen_cells_of(Brick& brick, const Voxels& part) {
+  const CellSpans<kSide> ys(brick, part.box, 1), zs(brick, part.box, 2);
+  const int64_t width = part.box.size(0), area = width * part.box.size(1);
+  const int64_t row_room = (brick.cells.size(0) + kLanes) * kSide + 1,
+                all_rows = row_room * (ys.end_cell - ys.first_cell);
+  thread_local std::vector<float> planes, row_lows, row_highs;
+  planes.resize(2 * (area + row_room));
+  row_lows.assign(all_rows, kInfinity), row_highs.assign(all_rows, -kInfinity);
   const Ranges slab{planes.data(), planes.data() + area + row_room};
-  const auto row_of = [&](int y) { return Ranges{&rows[2 * y * row_room], &rows[(2 * y + 1) * row_room]}; };
-  for (int z = 0; z < cells.size(2); ++z) {
-    const float* first = &brick.voxels.values[z * kSide * area];
-    merge<kSide + 1>(first, first, area, box.size(2) - z * kSide, area, slab);
-    for (int y = 0; y < cells.size(1); ++y) {
-      const int64_t at = y * kSide * width;
-      merge<kSide + 1>(slab.lows + at, slab.highs + at, width, box.size(1) - y * kSide,
-                       std::max<int64_t>(width, kLanes), row_of(y));
-      std::fill_n(row_of(y).lows + width, kSide - 1, kInfinity);
-      std::fill_n(row_of(y).highs + width, kSide - 1, -kInfinity);
+  const auto row_of = [&, first = Ranges{row_lows.data(), row_highs.data()}](int y) {
+    return Ranges{first.lows + (y - ys.first_cell) * row_room, first.highs + (y - ys.first_cell) * row_room};
+  };
+  for (int z = zs.first_cell; z < zs.end_cell; ++z) {
+    const float* first = &part.values[zs.first(z) * area];
+    merge<kSide + 1>(first, first, area, zs.count(z), std::max<int64_t>(area, kLanes), slab);
+    for (int y = ys.first_cell; y < ys.end_cell; ++y) {
+      const int64_t at = ys.first(y) * width;
+      merge<kSide + 1>(slab.lows + at, slab.highs + at, width, ys.count(y), std::max<int64_t>(width, kLanes),
+                       row_of(y));
+      store(splat(kInfinity), row_of(y).lows + width), store(splat(-kInfinity), row_of(y).highs + width);
     }
-    // Whole vectors spill into the next row of cells, which is written later, or into the padding.
-    for (int y = 0; y < cells.size(1); ++y) {
-      for (int x = 0; x < cells.size(0); x += kLanes) {
-        const int64_t cell = cells.offset({x, y, z});
-        store(merge_along_row<kSide>(row_of(y).lows + x * kSide, Least()), &brick.cell_lows[cell]);
-        store(merge_along_row<kSide>(row_of(y).highs + x * kSide, Greatest()), &brick.cell_highs[cell]);
+    // Whole vectors reach into the next row of cells, or into the padding, and leave them as they are.
+    for (int x = 0; x < brick.cells.size(0); x += kLanes) {
+      for (int y = ys.first_cell; y < ys.end_cell; ++y) {
+        const int64_t cell = brick.cells.offset({x, y, z});
+        float *const lows = &brick.cell_lows[cell], *const highs = &brick.cell_highs[cell];
+        store(hn::Min(merge_along_row<kSide>(row_of(y).lows + x * kSide, Least()), load(lows)), lows);
+        store(hn::Max(merge_along_row<kSide>(row_of(y).highs + x * kSide, Greatest()), load(highs)), highs);
       }
     }
   }
 }
 
-HWY_FLATTEN void measure_cells(Brick& brick) {
-  const int64_t count = brick.cells.count();
-  brick.cell_lows.resize(count + kCellPadding);
-  brick.cell_highs.resize(count + kCellPadding);
-  brick.cell_shift == 1 ? measure_cells_of<2>(brick) : measure_cells_of<4>(brick);
-  std::fill_n(&brick.cell_lows[count], kCellPadding, kInfinity);
-  std::fill_n(&brick.cell_highs[count], kCellPadding, -kInfinity);
+// Makes the cells' ranges take in a part of whole rows. A vector can be read from the start of each of its planes.
+HWY_FLATTEN void widen_cells(Brick& brick, const Voxels& part) {
+  brick.cell_shift == 1 ? widen_cells_of<2>(brick, part) : widen_cells_of<4>(brick, part);
+}
+
+ValueRange range_of_cells(const Brick& brick) {
   Floats low = splat(kInfinity), high = splat(-kInfinity);
-  for (int64_t n = 0; n < count; n += kLanes) {
+  for (int64_t n = 0, count = brick.cells.count(); n < count; n += kLanes) {
     low = hn::Min(low, load(&brick.cell_lows[n])), high = hn::Max(high, load(&brick.cell_highs[n]));
   }
-  brick.range = {hn::GetLane(hn::MinOfLanes(kFloats, low)), hn::GetLane(hn::MaxOfLanes(kFloats, high))};
+  return {hn::GetLane(hn::MinOfLanes(kFloats, low)), hn::GetLane(hn::MaxOfLanes(kFloats, high))};
 }
 
 bool any_is_no_data(const float* values, int64_t count) {
@@ -110,7 +129,8 @@ HWY_AFTER_NAMESPACE();
 namespace dlvr {
 namespace {
 
-HWY_EXPORT(measure_cells);
+HWY_EXPORT(widen_cells);
+HWY_EXPORT(range_of_cells);
 HWY_EXPORT(any_is_no_data);
 
 // 64 a side and a border, which about fill a core's own cache.
@@ -156,27 +176,78 @@ void repeat_faces(Voxels& voxels, const IndexBox& box) {
 
 }  // namespace
 
-Brick::Brick(const Geometry& geometry, Voxels source) {
+Brick::Brick(const Geometry& geometry, Voxels source) { take(geometry, std::move(source)); }
+
+Brick::Brick(const Geometry& geometry, Voxels target, const BrickSource& source) {
+  const IndexBox inner = target.box, box = with_borders(geometry, target);
+  reserve_huge(target.values, box.count());
+  if (source.parts.size() == 1) {
+    target.values.resize(inner.count());
+    source.read(target);
+    take(geometry, std::move(target));
+    return;
+  }
+  voxels = {target.level, box, std::move(target.values)};
+  if (std::ssize(voxels.values) < box.count()) voxels.values.resize(box.count());
+  clear_cells();
+  const std::vector<float> left_out(size_t{1} * box.size(0) * box.size(1), kLeftOut);
+  thread_local Voxels part;
+  for (const auto& [own, is_left_out] : source.parts) {
+    IndexBox bordered = own;
+    for (int axis = 0; axis < 3; ++axis) {
+      if (own.low[axis] == inner.low[axis]) bordered.low[axis] = box.low[axis];
+      if (own.high[axis] == inner.high[axis]) bordered.high[axis] = box.high[axis];
+    }
+    if (!is_left_out) {
+      part.box = own;
+      part.values.resize(own.count());
+      source.read(part);
+      if (bordered != own) repeat_faces(part, bordered);
+      part.values.resize(bordered.count() + kCellPadding);
+      HWY_DYNAMIC_DISPATCH(widen_cells)(*this, part);
+    }
+    const int64_t area = int64_t{bordered.size(0)} * bordered.size(1);
+    for (Index3 at = bordered.low; at[2] < bordered.high[2]; ++at[2]) {
+      const float* plane = is_left_out ? left_out.data() : &part.values[bordered.offset(at)];
+      std::copy_n(plane, area, &voxels.values[box.offset(at)]);
+    }
+  }
+  find_range();
+}
+
+void Brick::take(const Geometry& geometry, Voxels source) {
   DLVR_CHECK(source.box.count() > 0 && std::ssize(source.values) == source.box.count());
   const IndexBox box = with_borders(geometry, source);
   voxels = std::move(source);
   if (box != voxels.box) repeat_faces(voxels, box);
-  // Smaller cells skip more, but take a quarter of the voxels' memory. That only pays for small, coarse bricks, which
-  // are drawn often, and in which a cell is many pixels wide.
-  cell_shift = voxels.level > 0 && box.count() <= kSmallBrickVoxels ? 1 : 2;
-  for (int axis = 0; axis < 3; ++axis) cells.high[axis] = ((box.size(axis) - 2) >> cell_shift) + 1;
-  HWY_DYNAMIC_DISPATCH(measure_cells)(*this);
-  if (range.low < -std::numeric_limits<float>::max() || range.high > std::numeric_limits<float>::max()) {
-    std::ranges::replace_if(voxels.values, [](float value) { return std::isinf(value); }, NAN);
-    HWY_DYNAMIC_DISPATCH(measure_cells)(*this);
-  }
+  clear_cells();
+  HWY_DYNAMIC_DISPATCH(widen_cells)(*this, voxels);
+  find_range();
+}
+
+// Smaller cells skip more, but take a quarter of the voxels' memory. That only pays for small, coarse bricks, which are
+// drawn often, and in which a cell is many pixels wide.
+void Brick::clear_cells() {
+  cell_shift = voxels.level > 0 && voxels.box.count() <= kSmallBrickVoxels ? 1 : 2;
+  for (int axis = 0; axis < 3; ++axis) cells.high[axis] = ((voxels.box.size(axis) - 2) >> cell_shift) + 1;
+  cell_lows.assign(cells.count() + kCellPadding, INFINITY);
+  cell_highs.assign(cells.count() + kCellPadding, -INFINITY);
+}
+
+void Brick::find_range() {
+  range = HWY_DYNAMIC_DISPATCH(range_of_cells)(*this);
+  if (range.low > -INFINITY && range.high < INFINITY) return;
+  std::ranges::replace_if(voxels.values, [](float value) { return std::isinf(value); }, NAN);
+  clear_cells();
+  HWY_DYNAMIC_DISPATCH(widen_cells)(*this, voxels);
+  range = HWY_DYNAMIC_DISPATCH(range_of_cells)(*this);
 }
 
 void Brick::warm() const {
   if (voxels.box.count() > kSmallBrickVoxels) return;
   constexpr size_t kPerLine = 64 / sizeof(float);
   const volatile float* values = voxels.values.data();
-  for (size_t n = 0, count = voxels.values.size(); n < count; n += kPerLine) [[maybe_unused]]
+  for (size_t n = 0, count = voxels.box.count(); n < count; n += kPerLine) [[maybe_unused]]
     const float read = values[n];
 }
 

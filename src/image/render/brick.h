@@ -1,6 +1,7 @@
 // Voxels as the kernel reads them, with the range of values in each small cell.
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -15,9 +16,22 @@ constexpr int kWindowSide = 4;
 // Arrays of cells can be read this far past their ends.
 constexpr int kCellPadding = 16;
 
+// A brick's voxels in parts, each small enough to be made and measured within a core's own cache.
+struct BrickSource {
+  struct Part {
+    IndexBox box;  // Of whole rows.
+    bool is_left_out = false;
+  };
+
+  std::vector<Part> parts;
+  std::function<void(Voxels&)> read;  // Fills in a part's values.
+};
+
 class Brick {
  public:
   Brick(const Geometry& geometry, Voxels source);
+  // `target` has the level, the box that the parts fill, and memory to reuse, of any size.
+  Brick(const Geometry& geometry, Voxels target, const BrickSource& source);
 
   // Reads a small brick once, in order: memory delivers it several times as fast that way as to rays that ask for it.
   void warm() const;
@@ -30,16 +44,20 @@ class Brick {
   bool has_no_data_in(const IndexBox& box) const;
 
   // A voxel past a face of the volume repeats the one before it, so that sampling never has to clamp. NaN stands
-  // for infinities too.
+  // for infinities too. Reused memory may go on past the box's last value.
   Voxels voxels;
   // With a side of s = 1 << cell_shift, cell c of an axis spans the voxels from sc to sc + s, so it holds all that a
   // sample between them reads.
-  int cell_shift;
+  int cell_shift = 0;
   IndexBox cells;
   std::vector<float> cell_lows, cell_highs;
   ValueRange range{};
 
  private:
+  void take(const Geometry& geometry, Voxels source);
+  void clear_cells();
+  void find_range();
+
   mutable std::once_flag searched_;
   mutable bool has_no_data_ = false;
 };
