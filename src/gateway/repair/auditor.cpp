@@ -25,7 +25,10 @@ constexpr Duration kLongestQuiet = 15s;
 
 Auditor::Auditor(Context& context, std::function<void()> on_findings)
     : context_(context), on_findings_(std::move(on_findings)), failed_(kRetryPause, kLongestRetryPause) {
-  context.node.fleet().on_connect([this](const FleetMember& member) { check_now(member.id); });
+  context.node.fleet().on_connect([this](const FleetMember& member) {
+    checking_.erase(member.id);
+    check_now(member.id);
+  });
   context.node.fleet().on_liveness([this](const FleetMember&) { wake_.notify_all(); });
   context.node.router().on<wire::CopiesLost>(Role::holder, [this](const Incoming<wire::CopiesLost>& report) {
     if (const FleetMember* member = context_.node.fleet().find(*report.from)) check_now(member->id);
@@ -56,6 +59,11 @@ uint32_t Auditor::holders_unchecked() const {
   return std::ranges::count_if(context_.roster.members(), [&](const auto& entry) {
     return !entry.second.has_failed() && !checked_.contains(entry.first);
   });
+}
+
+bool Auditor::is_in(uint64_t round, HolderId holder) const {
+  const auto found = checking_.find(holder);
+  return found != checking_.end() && found->second == round;
 }
 
 void Auditor::check_now(HolderId holder) {
@@ -95,36 +103,39 @@ Async<> Auditor::run() {
     const Time now = Clock::now();
     if (now < quiet_until_) continue;
     const double interval_s = std::min(kLongestIntervalSeconds, context_.node.config().policy.orphan_age_s / 2);
+    const uint64_t round = ++rounds_;
     std::vector<HolderId> holders;
     for (const auto& [id, member] : context_.roster.members()) {
-      if (!member.is_live() || due_[id] > now || !checking_.insert(id).second) continue;
+      if (!member.is_live() || due_[id] > now || !checking_.emplace(id, round).second) continue;
       due_[id] = now + from_seconds(interval_s);
       holders.push_back(id);
     }
     if (now >= next_recheck_) start_recheck();
     if (holders.empty()) continue;
     // Side by side, so that a holder that is slow to answer does not hold up those that come later.
-    spawn(context_.node.loop(), check(std::move(holders)));
+    spawn(context_.node.loop(), check(round, std::move(holders)));
     co_await sleep_for(kTurn);
   }
 }
 
 void Auditor::start_recheck() {
   next_recheck_ = Clock::now() + kRecheckLosses;
+  const uint64_t round = ++rounds_;
   std::vector<HolderId> holders;
   for (const HolderId holder : findings_.lost.holders()) {
-    if (context_.roster.find(holder)->is_live() && checking_.insert(holder).second) holders.push_back(holder);
+    if (context_.roster.find(holder)->is_live() && checking_.emplace(holder, round).second) holders.push_back(holder);
   }
-  if (!holders.empty()) spawn(context_.node.loop(), recheck(std::move(holders)));
+  if (!holders.empty()) spawn(context_.node.loop(), recheck(round, std::move(holders)));
 }
 
 // It only strikes off known losses that are mended. It finds none and drops nothing, so it needs no fence.
-Async<> Auditor::recheck(std::vector<HolderId> holders) {
+Async<> Auditor::recheck(uint64_t round, std::vector<HolderId> holders) {
   try {
     co_await context_.catalog.load_all();
     std::map<HolderId, Audit> audits = co_await audit_holders(context_, holders);
     TimeSlice slice;
     for (const auto& [holder, audit] : audits) {
+      if (!is_in(round, holder)) continue;
       std::vector<Copy> still_lost;
       std::ranges::set_intersection(findings_.lost.on(holder), audit.lost, std::back_inserter(still_lost));
       findings_.lost.assign(holder, std::move(still_lost));
@@ -135,7 +146,7 @@ Async<> Auditor::recheck(std::vector<HolderId> holders) {
   } catch (const Fault& fault) {
     spdlog::warn("checking holders' disks: {}", fault.what());
   }
-  for (const HolderId holder : holders) checking_.erase(holder);
+  std::erase_if(checking_, [&](const auto& entry) { return entry.second == round; });
 }
 
 Async<> Auditor::fence(const std::vector<HolderId>& holders) {
@@ -145,13 +156,13 @@ Async<> Auditor::fence(const std::vector<HolderId>& holders) {
   quiet_until_ = start + std::min(kQuietPerFence * (Clock::now() - start), kLongestQuiet);
 }
 
-Async<> Auditor::check(std::vector<HolderId> holders) {
+Async<> Auditor::check(uint64_t round, std::vector<HolderId> holders) {
   std::map<HolderId, Audit> audits;
   std::set<HolderId> kept;
   try {
     co_await fence(holders);
     audits = co_await audit_holders(context_, holders);
-    co_await replace_findings(audits);
+    co_await replace_findings(round, audits);
     const std::set<HolderId> keeping = co_await holders_keeping_spares(audits);
     for (const auto& [holder, audit] : audits) {
       if (keeping.contains(holder)) keep_until_[holder] = Clock::now() + kKeepMovedCopies;
@@ -170,10 +181,12 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
   TimeSlice slice;
   for (const auto& [holder, audit] : audits) {
     co_await slice.yield_if_spent();
+    if (!is_in(round, holder)) continue;
     findings_.spare.assign(holder, audit.spare);
     if (audit.swept) unrecorded_[holder] = audit.of_unknown_datasets + audit.overdue;
   }
   for (const HolderId holder : holders) {
+    if (!is_in(round, holder)) continue;
     checking_.erase(holder);
     const auto audit = audits.find(holder);
     if (audit != audits.end() && audit->second.swept) {
@@ -200,10 +213,11 @@ Async<std::set<HolderId>> Auditor::holders_keeping_spares(const std::map<HolderI
   co_return co_await run_on(context_.workers, find);
 }
 
-Async<> Auditor::replace_findings(const std::map<HolderId, Audit>& audits) {
+Async<> Auditor::replace_findings(uint64_t round, const std::map<HolderId, Audit>& audits) {
   TimeSlice slice;
   for (const auto& [holder, audit] : audits) {
     co_await slice.yield_if_spent();
+    if (!is_in(round, holder)) continue;
     const size_t known_losses = findings_.lost.on(holder).size();
     findings_.lost.assign(holder, audit.lost);
     findings_.spare.assign(holder, audit.spare);

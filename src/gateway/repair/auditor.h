@@ -29,12 +29,13 @@ class Auditor {
 
  private:
   Async<> run();
-  Async<> check(std::vector<HolderId> holders);
+  Async<> check(uint64_t round, std::vector<HolderId> holders);
   void start_recheck();
-  Async<> recheck(std::vector<HolderId> holders);
+  Async<> recheck(uint64_t round, std::vector<HolderId> holders);
   Async<> fence(const std::vector<HolderId>& holders);
-  Async<> replace_findings(const std::map<HolderId, Audit>& audits);
+  Async<> replace_findings(uint64_t round, const std::map<HolderId, Audit>& audits);
   Async<std::set<HolderId>> holders_keeping_spares(const std::map<HolderId, Audit>& audits);
+  bool is_in(uint64_t round, HolderId holder) const;
   void check_now(HolderId holder);
   void check_by(HolderId holder, Time time);
 
@@ -45,7 +46,10 @@ class Auditor {
   // Frames under way may still ask it for copies that have moved away, or its spare copies are going on record.
   std::map<HolderId, Time> keep_until_;
   std::map<HolderId, uint64_t> unrecorded_;
-  boost::container::flat_set<HolderId> checking_, checked_;
+  // The round of audits that each is in. A round lasts as long as its slowest holder, so one that connects leaves it.
+  std::map<HolderId, uint64_t> checking_;
+  uint64_t rounds_ = 0;
+  boost::container::flat_set<HolderId> checked_;
   RetryDelays<HolderId> failed_;  // Each try raises a fence, which holds up commits.
   Time quiet_until_;              // No audit begins before then.
   Time next_recheck_;
