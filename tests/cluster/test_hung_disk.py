@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import time
+from concurrent import futures
 from pathlib import Path
 
 from harness import DLVR, Node, StartCluster, http_call, wait_for
 from test_sessions import status_for
-from uploads import Noise, meanwhile
+from uploads import Noise, block_bytes_on, meanwhile
 
 HANG_SYNCS = DLVR.parents[1] / "tests/libhang_syncs.so"
 
@@ -52,3 +53,37 @@ def test_a_gateway_starts_beside_it_after_a_power_cut(start_cluster: StartCluste
     assert http_call(hung.status_url, "GET", "/healthz").status == 200  # It gives its disk up after 30 s.
     hang.unlink()
     noise.put_all().assert_reads_back()
+
+
+def test_its_audit_does_not_hide_that_another_holder_was_wiped(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, hang = start_cluster(holders=3), tmp_path / "hang"
+    hung, wiped, _ = cluster.holders
+    restart_with_a_disk_that_can_hang(hung, hang)
+    cluster.wait_until_serving()
+    for name in "kept", "deleted":
+        Noise(cluster, side=1, name=name).put_all()
+    stored = block_bytes_on(wiped)
+    hang.touch()
+    cluster.run("dataset delete", "deleted")  # All holders are audited together, and one cannot drop its copy.
+    wait_for(lambda: block_bytes_on(wiped) < stored, "the audit")
+    wiped.wipe()
+    wiped.restart()
+    wait_for(lambda: f"holder {wiped.id} has lost 1 copies" in cluster.gateways[0].log.read_text(), "the loss to show")
+    assert http_call(hung.status_url, "GET", "/healthz").status == 200  # It gives its disk up after 30 s.
+    hang.unlink()
+
+
+def test_a_derivation_waits_for_a_holder_that_an_upload_would_pass_over(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, hang = start_cluster(holders=4, groups=4), tmp_path / "hang"
+    busy = Noise(cluster, side=1).put_all().holders(0)[0]
+    restart_with_a_disk_that_can_hang(busy, hang)
+    cluster.wait_until_serving()
+    hang.touch()
+    with futures.ThreadPoolExecutor(1) as pool:
+        derived = pool.submit(cluster.run, "derive", "--dataset", "twice", "2 * noise")
+        is_early = futures.wait([derived], timeout=7).done
+        hang.unlink()
+    assert not is_early
+    assert derived.result().returncode == 0

@@ -7,7 +7,6 @@ using namespace std::chrono_literals;
 
 // A substitute is started beside a put that has not moved for longer than these.
 constexpr Duration kQuietPatience = 300ms;
-constexpr Duration kLivePatience = 3s;
 constexpr double kPatientBytesPerSecond = 2e6;
 
 constexpr Duration kReturnPatience = 2s;
@@ -16,15 +15,16 @@ constexpr Duration kLookAgain = 100ms;
 
 }  // namespace
 
-ReplicaWriter::ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& preferred, uint64_t seed)
-    : context_(context), put_(std::move(put)), bytes_(bytes), preferred_(preferred), seed_(seed) {}
+ReplicaWriter::ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& preferred, uint64_t seed,
+                             Duration patience)
+    : context_(context), put_(std::move(put)), bytes_(bytes), preferred_(preferred), seed_(seed), patience_(patience) {}
 
 Async<Replicas> ReplicaWriter::spread() {
   moved_ = Clock::now();
   for (Time give_up_at = Clock::now() + kReturnPatience;;) {
     const Time now = Clock::now();
     note_progress(now);
-    if (now >= moved_ + transfer_time(bytes_)) throw too_few_holders();
+    if (now >= moved_ + std::max(2 * patience_, transfer_time(bytes_))) throw too_few_holders();
     if (const std::optional<Replicas> replicas = usable_replicas(preferred_, stored_, seed_)) co_return *replicas;
     if (const std::optional<Replicas> replicas = usable_replicas(preferred_, promising(now), seed_)) {
       for (const HolderId holder : *replicas) start(holder, now);
@@ -55,7 +55,7 @@ void ReplicaWriter::note_progress(Time now) {
 }
 
 std::vector<Candidate> ReplicaWriter::promising(Time now) const {
-  const Duration patience = kLivePatience + from_seconds(bytes_ / kPatientBytesPerSecond);
+  const Duration patience = patience_ + from_seconds(bytes_ / kPatientBytesPerSecond);
   std::vector<Candidate> holders = context_.roster.candidates(bytes_);
   std::erase_if(holders, [&](const Candidate& holder) {
     const auto put = puts_.find(holder.id);

@@ -13,8 +13,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // Has a holder store them, and gives the room that it has left. It must own what it captures.
   using PutOn = std::function<Async<uint64_t>(HolderId)>;
 
-  // `seed` draws the substitutes for those of `preferred` that fail or dawdle.
-  ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& preferred, uint64_t seed);
+  // `seed` draws the substitutes for those of `preferred` that fail, or that are live but store nothing for `patience`.
+  ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& preferred, uint64_t seed,
+                Duration patience = std::chrono::seconds(3));
 
   // Throws too_few_holders().
   Async<Replicas> spread();
@@ -41,6 +42,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   size_t bytes_;
   Replicas preferred_;
   uint64_t seed_;
+  Duration patience_;
   Time moved_;  // When any of its puts last did.
   std::map<HolderId, Put> puts_;
   std::vector<Candidate> stored_;

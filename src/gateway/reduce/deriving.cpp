@@ -15,6 +15,9 @@ namespace {
 
 constexpr size_t kFewestCubesAtOnce = 32, kMostCubesAtOnce = 1024;
 constexpr Duration kTick = std::chrono::milliseconds(100);
+// A substitute must fetch all its inputs, partly from the holder that it relieves. So it is for one that is stuck, and
+// never for one that is busy: those would slow each other until every holder made every cube.
+constexpr Duration kPatience = std::chrono::seconds(30);
 
 // Calls to holders share it, and may outlast the rest.
 struct CubeOrder {
@@ -26,7 +29,7 @@ struct CubeOrder {
 
 Async<uint64_t> derive_on(Roster& roster, std::shared_ptr<CubeOrder> order, HolderId holder) {
   try {
-    const Duration patience = transfer_time(order->bytes * order->message.inputs_size());
+    const Duration patience = 4 * kPatience + transfer_time(order->bytes * order->message.inputs_size());
     const auto reply = co_await roster.call<wire::Derived>(holder, order->message, Lane::bulk, patience);
     order->made = reply.message;
     co_return reply.message.room_bytes();
@@ -102,7 +105,7 @@ class Deriver {
     order->bytes = blocks.size() * block_bytes(target_.geometry());
     const auto writer =
         std::make_shared<ReplicaWriter>(context_, std::bind_front(derive_on, std::ref(context_.roster), order),
-                                        order->bytes, *preferred, seed_of(target_.key(), cube));
+                                        order->bytes, *preferred, seed_of(target_.key(), cube), kPatience);
     try {
       co_await writer->spread();
     } catch (const Fault& fault) {

@@ -22,7 +22,8 @@ constexpr int kMostEdge = 512;  // In voxels.
 // The inputs are in memory for so many planes at a time.
 constexpr int kSlabPlanes = 80;
 
-constexpr Duration kPatience = 500ms, kLeastTimeout = 10s;
+// Its peers are all deriving too, and a cut that is asked of a second one still runs on the first.
+constexpr Duration kPatience = 3s, kLeastTimeout = 10s;
 constexpr double kSlowBytesPerS = 1e6;
 
 // Some blocks of one input, which the holder lacks and the same peers have.
