@@ -18,6 +18,8 @@ constexpr double kLeastShare = 1e-3;
 // peaks, so those neighbours also get a least share of the block's whole range, by level. Coarse levels blur both.
 constexpr double kSteepestOverMean = 3;
 constexpr std::array<double, kLevels> kLeastShareOfRange{1. / 8, 1. / 30, 1. / 100, 1. / 300};
+// The range of a block with a longer edge than this says less about its neighbours, by the square of their ratio.
+constexpr double kFittedBlockEdge = 32;
 
 // Sensitivity::change_between neighbours at level 0, on average over the band in which it is greatest.
 double mean_change(const Summary& summary, const SensitivityTable& table) {
@@ -38,7 +40,9 @@ double mean_change(const Summary& summary, const SensitivityTable& table) {
 }  // namespace
 
 ExactShares::ExactShares(const Geometry& geometry, const View& view, const SensitivityTable& table)
-    : table_(table), rule_(geometry, view, table) {
+    : table_(table),
+      rule_(geometry, view, table),
+      weight_of_range_(std::pow(std::min(kFittedBlockEdge / geometry.block, 1.0), 2)) {
   for (Level level = 0; level < kLevels; ++level) {
     const IndexBox scene = geometry.cell_around({}, scene_edge(geometry.block, level));
     spans_[level] = span_of(geometry, geometry.voxels_of(scene, level, kBorder), level);
@@ -57,10 +61,13 @@ Float4 ExactShares::of(const Index3& block, const Summary& summary, const Sensit
       shares[level] = 1;
     } else if (of_range > most_change) {
       if (!per_voxel) per_voxel = kSteepestOverMean * mean_change(summary, table_);
-      const double steepest = std::clamp(*per_voxel * (1 << level), kLeastShareOfRange[level] * of_range, of_range);
+      // Nothing stands behind a sketch that proves too costly, so for its level all of the range counts.
+      const double jump = (level == kCoarsest ? 1 : weight_of_range_) * of_range;
+      const double steepest = std::clamp(*per_voxel * (1 << level), kLeastShareOfRange[level] * jump, of_range);
       // It is an even chance where the estimate just reaches the limit. Many ordinary blocks fail the stricter rule for
       // samples that are not scattered, so there it is taken as certain.
-      shares[level] = rounding.is_scattered ? std::clamp(0.5 + std::log2(steepest / most_change) / 3, 0.0, 1.0) : 1;
+      const bool is_certain = !rounding.is_scattered && std::max(jump, steepest) > most_change;
+      shares[level] = is_certain ? 1 : std::clamp(0.5 + std::log2(steepest / most_change) / 3, 0.0, 1.0);
     }
   }
   return shares;

@@ -18,6 +18,7 @@ class ExactShares {
  private:
   const SensitivityTable& table_;
   RoundingRule rule_;
+  double weight_of_range_;
   std::array<double, kLevels> spans_{};  // As RoundingRule::at takes them.
 };
 
