@@ -16,6 +16,14 @@ constexpr double kStarvedSlowdown = 20;
 constexpr double kLastOverMean = 3;
 // An order may be this long, beyond the round trip, in showing up in a holder's reports.
 constexpr Duration kReportLag = std::chrono::milliseconds(15);
+// How long a holder's usual waits remember, and the wait below which holders count alike.
+constexpr double kUsualWaitMemorySeconds = 3, kShortWaitSeconds = 0.02;
+
+// By kHolders and kDisks.
+std::array<double, 2> waits_of(const HolderModel& holder, Priority priority, Time now) {
+  const auto bounded = [&](const Backlog& part) { return std::min(part.wait_s(priority, now), kLongestWaitSeconds); };
+  return {std::max(bounded(holder.processor), bounded(holder.link)), bounded(holder.disk)};
+}
 
 }  // namespace
 
@@ -93,18 +101,32 @@ Seconds FleetModel::backlog(Priority priority, Time now) const {
   double drawing = 0, reading = 0;
   for (const HolderModel& holder : holders_) {
     if (holder.standing != Standing::well) continue;
-    const auto weighed = [&](const Backlog& part) {
-      return holder.speed * std::min(part.wait_s(priority, now), kLongestWaitSeconds);
-    };
-    drawing += std::max(weighed(holder.processor), weighed(holder.link));
-    reading += weighed(holder.disk);
+    const auto waits = waits_of(holder, priority, now);
+    drawing += holder.speed * waits[kHolders];
+    reading += holder.speed * waits[kDisks];
   }
   const double all = capacity();
   return {drawing / all, reading / all, link.backlog_s(priority, now), loop.backlog_s(priority)};
 }
 
+Seconds FleetModel::backlog_where_wanted(Priority priority, Time now) const {
+  std::array<double, 2> sums{}, weights{1, 1};
+  for (const HolderModel& holder : holders_) {
+    if (holder.standing != Standing::well) continue;
+    const auto waits = waits_of(holder, priority, now);
+    for (const Resource shared : {kHolders, kDisks}) {
+      const double weight =
+          holder.speed * std::pow(1 + holder.usual_wait_s[shared] / kShortWaitSeconds, tuning.crowding);
+      sums[shared] += weight * waits[shared];
+      weights[shared] += weight;
+    }
+  }
+  return {sums[kHolders] / weights[kHolders], sums[kDisks] / weights[kDisks], link.backlog_s(priority, now),
+          loop.backlog_s(priority)};
+}
+
 Tariff FleetModel::tariff(Priority priority, double time_s, double all_s, bool is_extra, Time now) const {
-  Seconds waits = backlog(priority, now);
+  Seconds waits = backlog_where_wanted(priority, now);
   waits[kHolders] += hidden_wait_s_ / kLastOverMean;
   Tariff tariff = prices.tariff(waits, time_s, all_s, tuning);
   // Holders put such work last, but a gateway's link and loop know no priorities.
@@ -122,12 +144,16 @@ void FleetModel::sample(const Overdue& overdue, Time now) {
   hidden_wait_s_ = std::max(kLastOverMean * overdue.seconds / (overdue.tasks + kFewTasks),
                             hidden_wait_s_ * std::exp(-to_seconds(elapsed) / kFadeSeconds));
   double urgent = 0;
-  for (const HolderModel& holder : holders_) {
+  const double kept = std::exp(-to_seconds(elapsed) / kUsualWaitMemorySeconds);
+  for (HolderModel& holder : holders_) {
+    const auto waits = waits_of(holder, Priority::normal, now);
+    for (const Resource shared : {kHolders, kDisks})
+      holder.usual_wait_s[shared] = std::lerp(waits[shared], holder.usual_wait_s[shared], kept);
     const bool is_busy = holder.processor.wait_s(Priority::urgent, now) + holder.disk.wait_s(Priority::urgent, now) > 0;
     if (holder.standing == Standing::well && is_busy) urgent += holder.speed;
   }
   urgent_share_ = std::lerp(urgent / capacity(), urgent_share_, std::exp(-to_seconds(elapsed) / kLongestWaitSeconds));
-  Seconds waits = backlog(Priority::normal, now);
+  Seconds waits = backlog_where_wanted(Priority::normal, now);
   waits[kHolders] += hidden_wait_s_;
   prices.follow(waits, elapsed, tuning);
 }

@@ -43,6 +43,7 @@ struct HolderModel {
   double link_s_per_byte = 0;
   Duration round_trip{};
   Backlog processor, disk, link;
+  std::array<double, 2> usual_wait_s{};  // Of the last few seconds, by kHolders and kDisks.
   Time last_booked, last_heard;
   std::array<Style, 16> styles{};  // The last that it was sent, as many as a connection keeps.
   KnownBricks bricks;
@@ -124,6 +125,9 @@ class FleetModel {
   LoanDirectory loans;
 
  private:
+  // As `backlog`, but a holder counts for more the longer its queues usually are, since most work is for those.
+  Seconds backlog_where_wanted(Priority priority, Time now) const;
+
   std::vector<HolderModel> holders_;
   std::vector<std::string> names_;
   std::map<std::string, size_t> groups_;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::pair<std::string_view, double Tuning::*> kNumbers[]{
     {"favour", &Tuning::favour},
+    {"crowding", &Tuning::crowding},
     {"base", &Tuning::base},
     {"surge", &Tuning::surge},
     {"steepness", &Tuning::steepness},
