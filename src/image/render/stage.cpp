@@ -83,11 +83,10 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
   Vec3 gap{};  // From the eye to the scene's nearest point, in steps.
   Box cut{};
   for (int axis = 0; axis < 3; ++axis) {
-    eye[axis] = to_voxels(view.camera.position, axis);
-    if (is_flat(axis)) {
-      // A ray that lies in a face, give or take rounding, goes to the box that owns the face, in every scene alike.
-      eye[axis] += 4 * kRounding * (std::abs(eye[axis] + voxels.low[axis]) + geometry.shape[axis]);
-    }
+    eye[axis] = in_voxels(geometry, view.camera.position, axis);
+    // A ray that lies in a face, give or take rounding, goes to the box that owns the face, in every scene alike.
+    if (is_flat(axis)) eye[axis] += 4 * kRounding * (std::abs(eye[axis]) + geometry.shape[axis]);
+    eye[axis] -= voxels.low[axis];
     size_[axis] = voxels.size(axis);
     voxels_per_step[axis] = step_length / geometry.spacing[axis];
     camera_rows_[0][axis] = axes.right[axis] / voxels_per_step[axis];
