@@ -210,14 +210,19 @@ TileForm encode_any_tile(const Index3& size, std::span<const float> values, uint
   return form;
 }
 
-// From work.packed into work.residuals.
-bool unpack_top(size_t top_bytes, int groups, Scratch& work) {
+// From work.packed into work.residuals. The layers are fetched into the cache meanwhile.
+bool unpack_top(size_t top_bytes, int groups, std::span<const std::byte* const> layers, Scratch& work) {
+  constexpr int kGroupsPerLine = 64 * 8 / (kGroup * kLayerBits);
   const uint8_t *const codes = work.packed + kTopHeadBytes, *next = codes + (groups + 1) / 2;
-  const int base = work.packed[sizeof(uint32_t)];
+  std::array<uint32_t, kWidthCodes> widths{}, masks{};
+  for (int code = 0; code < kWidthCodes; ++code) {
+    widths[code] = width_of(code, work.packed[sizeof(uint32_t)]);
+    masks[code] = (uint64_t{1} << widths[code]) - 1;
+  }
   const Words lanes = hn::Iota(kWords, 0), one = splat(1), last_bit = splat(31);
-  for (int group = 0; group < groups; ++group) {
-    const int width = width_of(codes[group / 2] >> (4 * (group % 2)) & 15, base);
-    const Words starts = lanes * splat(width), mask = splat((uint64_t{1} << width) - 1);
+  const auto unpack = [&](int group, int code) HWY_ATTR {
+    const uint32_t width = widths[code];
+    const Words starts = lanes * splat(width), mask = splat(masks[code]);
     for (int n = 0; n < kGroup; n += kLanes) {
       const uint8_t* const from = next + n * width / 8;
       const Words at = starts + splat(n * width % 8), shift = at & last_bit;
@@ -229,6 +234,14 @@ bool unpack_top(size_t top_bytes, int groups, Scratch& work) {
                 &work.residuals[group * kGroup + n]);
     }
     next += width * kGroup / 8;
+  };
+  for (int group = 0; group < groups; group += 2) {
+    if (group % kGroupsPerLine == 0) {
+      for (const std::byte* layer : layers) __builtin_prefetch(layer + layer_bytes(size_t{kGroup} * group));
+    }
+    const int both = codes[group / 2];
+    unpack(group, both % kWidthCodes);
+    if (group + 1 < groups) unpack(group + 1, both / kWidthCodes);
   }
   return next == work.packed + top_bytes;
 }
@@ -293,8 +306,8 @@ bool decode_any_tile(const Index3& size, const TileForm& form, uint64_t seed,
   const int count = size[0] * size[1] * size[2];
   if (form.top_bytes > sizeof work.packed) return false;
   std::memcpy(work.packed, sections[0], form.top_bytes);
-  if (!unpack_top(form.top_bytes, (count + kGroup - 1) / kGroup, work)) return false;
   const auto layers = sections.subspan(1);
+  if (!unpack_top(form.top_bytes, (count + kGroup - 1) / kGroup, layers, work)) return false;
   for (size_t first = 0; first < layers.size(); first += 4) {
     gather_plane(layers.subspan(first, std::min<size_t>(layers.size() - first, 4)), layer_bytes(count),
                  work.planes[first / 4]);
