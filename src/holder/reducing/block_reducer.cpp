@@ -28,16 +28,14 @@ IndexBox overlap(IndexBox box, const IndexBox& other) {
 }
 
 void leave_out_around(const IndexBox& part, const IndexBox& tile, float* values) {
-  if (part == tile) return;
-  float* next = values;
-  for (int z = part.low[2]; z < part.high[2]; ++z) {
-    for (int y = part.low[1]; y < part.high[1]; ++y) {
-      float* const row = values + tile.offset({part.low[0], y, z});
-      while (next < row) *next++ = NAN;
-      next = row + part.size(0);
+  const int64_t count = tile.count();
+  for (int64_t axis = 0, stride = 1; axis < 3; stride *= tile.size(static_cast<int>(axis++))) {
+    const int64_t period = stride * (tile.high[axis] - tile.low[axis]);
+    for (int at = tile.low[axis]; at < tile.high[axis]; ++at) {
+      if (at >= part.low[axis] && at < part.high[axis]) continue;
+      for (int64_t n = (at - tile.low[axis]) * stride; n < count; n += period) std::fill_n(values + n, stride, NAN);
     }
   }
-  std::fill(next, values + tile.count(), NAN);
 }
 
 }  // namespace
@@ -141,6 +139,7 @@ void BlockReducer::reduce(BlockId block, std::span<const TileSet> inputs, const 
     }
     reduce_tile(voxels, part, *slots);
   }
+  if (patch_) patch_->end();
 }
 
 void BlockReducer::derive_fields(const IndexBox& tile) {
@@ -251,7 +250,7 @@ void BlockReducer::note_extremes(const IndexBox& tile, const BinSums& sums) {
   const IndexBox level = plan_.geometry.voxels_of(plan_.geometry.grid(), plan_.box.level);
   const TileArray<float>& values = scratch_->fields[0];
   const auto note = [&](Extreme& extreme, float value, float ranked) {
-    if (ranked > extreme.value) return;
+    if (std::pair(ranked, level.offset(tile.low)) > std::pair(extreme.value, extreme.voxel)) return;
     extreme.lower_to({ranked + 0.0F, level.offset(tile.at(std::ranges::find(values, value) - values.begin()))});
   };
   note(lowest_, sums.low, sums.low);

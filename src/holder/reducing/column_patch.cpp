@@ -1,8 +1,11 @@
 #include "holder/reducing/column_patch.h"
 
 #include <cfloat>
+#include <cstring>
+#include <utility>
 
 #include "common/protocol/convert.h"
+#include "common/tiles/tile_index.h"
 #include "holder/reducing/sightline_kernel.h"
 #include "holder/reducing/tile_kernels.h"
 
@@ -68,6 +71,20 @@ constexpr std::array kAdders{&add_columns<wire::Columns::INTEGRAL, kAlongX>, &ad
 
 void add_rows(const ColumnPatch::Addition& rows) { (rows.along == 0 ? kAdders<true> : kAdders<false>)[rows.of](rows); }
 
+void copy_part(const IndexBox& part, const IndexBox& tile, const float* values, const IndexBox& layer, float* into) {
+  const hn::CappedTag<float, kSumLanes> floats;
+  const int lanes = static_cast<int>(hn::Lanes(floats)), rows = part.size(1), row = tile.size(0), pitch = layer.size(0);
+  for (Index3 at = part.low; at[2] < part.high[2]; ++at[2]) {
+    for (at[0] = part.low[0]; at[0] < part.high[0]; at[0] += lanes) {
+      const auto is_wanted = hn::FirstN(floats, part.high[0] - at[0]);
+      const float* from = values + tile.offset(at);
+      float* to = into + layer.offset(at);
+      for (int y = 0; y < rows; ++y, from += row, to += pitch)
+        hn::BlendedStore(hn::LoadU(floats, from), is_wanted, floats, to);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace dlvr::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -77,6 +94,7 @@ namespace dlvr {
 namespace {
 
 HWY_EXPORT(add_rows);
+HWY_EXPORT(copy_part);
 
 }  // namespace
 
@@ -90,12 +108,35 @@ ColumnPatch::ColumnPatch(const wire::Reduction& reduction)
 }
 
 void ColumnPatch::begin(const IndexBox& voxels) {
+  layer_ = voxels;
+  ++layer_.high[0], ++layer_.high[1];  // Strides that are powers of two would crowd a few of the cache's sets.
   face_ = rays_ ? rays_->pixels_meeting(voxels) : face_of(voxels, along_);
   totals_.assign(face_.count() + kSumLanes, blank_);
   weights_.assign(of_ == wire::Columns::MEAN ? totals_.size() : 0, 0);
 }
 
 void ColumnPatch::add(const IndexBox& tile, const IndexBox& part, const float* values, const float* weights) {
+  if (!rays_ || rays_->along == Vec3{}) return add_now(tile, part, values, weights);
+  if (part.low[2] != filled_.low[2]) end();
+  if (filled_.count() == 0) {
+    filled_ = part;
+    layer_.low[2] = part.low[2], layer_.high[2] = part.high[2];
+    layer_values_.resize(layer_.count() + kSumLanes);
+    std::memset(layer_values_.data(), 0xFF, sizeof(float) * layer_values_.size());  // Which is no data.
+    if (weights) layer_weights_.resize(layer_values_.size());
+  }
+  filled_ = enclosing(filled_, part);
+  HWY_DYNAMIC_DISPATCH(copy_part)(part, tile, values, layer_, layer_values_.data());
+  if (weights) HWY_DYNAMIC_DISPATCH(copy_part)(part, tile, weights, layer_, layer_weights_.data());
+}
+
+void ColumnPatch::end() {
+  if (filled_.count() == 0) return;
+  add_now(layer_, std::exchange(filled_, {}), layer_values_.data(),
+          layer_weights_.empty() ? nullptr : layer_weights_.data());
+}
+
+void ColumnPatch::add_now(const IndexBox& tile, const IndexBox& part, const float* values, const float* weights) {
   const double sign = of_ == wire::Columns::MIN ? -1 : 1;
   const Addition addition{tile, part, face_, of_, along_, values, weights, totals_.data(), weights_.data(), sign};
   if (rays_) return add_sightlines(*rays_, addition);

@@ -30,16 +30,23 @@ class ColumnPatch {
   // Adds the voxels of `part` that have data. The arrays cover `tile`, and whole vectors past it. `weights` may be
   // null.
   void add(const IndexBox& tile, const IndexBox& part, const float* values, const float* weights);
+  // After the last tile.
+  void end();
   // As common/reduction/columns.h describes.
   void append_to(std::string& packed) const;
 
  private:
+  void add_now(const IndexBox& tile, const IndexBox& part, const float* values, const float* weights);
+
   wire::Columns::Of of_;
   int along_;
   double blank_;  // The total of no voxels.
   std::optional<Sightlines> rays_;
   IndexBox picture_, face_;
   std::vector<double> totals_, weights_;
+  // Rays take a whole layer of tiles at once. In one tile their lengths differ so much that half of the lanes idle.
+  IndexBox layer_, filled_;
+  std::vector<float> layer_values_, layer_weights_;
 };
 
 }  // namespace dlvr

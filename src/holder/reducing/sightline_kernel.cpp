@@ -22,6 +22,13 @@ using ByRay = decltype(hn::Zero(kRays));
 
 HWY_INLINE ByRay all(double number) { return hn::Set(kRays, number); }
 
+// Lane by lane, which is quicker than the processor's gather.
+HWY_INLINE ByRay look_up(const float* values, const uint32_t* voxels) {
+  HWY_ALIGN float found[kRayLanes];
+  for (int lane = 0; lane < kRayLanes; ++lane) found[lane] = values[voxels[lane]];
+  return hn::PromoteTo(kRays, hn::Load(hn::Rebind<float, decltype(kRays)>(), found));
+}
+
 // How rays pass the faces across one axis.
 class FaceCrossings {
  public:
@@ -70,12 +77,12 @@ class FaceCrossings {
 
 template <wire::Columns::Of kOf, bool kWeighted>
 void follow_rays(const Sightlines& rays, const ColumnPatch::Addition& to) {
-  const hn::Rebind<float, decltype(kRays)> floats;
+  const hn::Rebind<uint32_t, decltype(kRays)> words;
   const hn::Rebind<int32_t, decltype(kRays)> ints;
   const IndexBox pixels = rays.pixels_meeting(to.part);
   const double speed = std::abs(rays.along[0]) + std::abs(rays.along[1]) + std::abs(rays.along[2]);
   const ByRay shortest = all(speed > 0 ? Sightlines::kGrazing / speed : 0), sign = all(to.sign);
-  const auto last_voxel = hn::Set(ints, static_cast<int32_t>(to.tile.count()) - 1);
+  const auto last_voxel = hn::Set(words, static_cast<uint32_t>(to.tile.count()) - 1);
   FaceCrossings x(rays, to, 0), y(rays, to, 1), z(rays, to, 2);
   for (int row = pixels.low[1]; row < pixels.high[1]; ++row) {
     for (int column = pixels.low[0]; column < pixels.high[0];) {
@@ -92,12 +99,14 @@ void follow_rays(const Sightlines& rays, const ColumnPatch::Addition& to) {
       ByRay offset = x.enter(from) + y.enter(from) + z.enter(from), total = hn::LoadU(kRays, to.totals + pixel);
       ByRay weights = kOf == wire::Columns::MEAN ? hn::LoadU(kRays, to.total_weights + pixel) : sign;
       do {
-        const auto voxel = hn::Min(hn::Max(hn::DemoteTo(ints, offset), hn::Zero(ints)), last_voxel);
-        const ByRay value = hn::PromoteTo(kRays, hn::GatherIndex(floats, to.values, voxel));
+        HWY_ALIGN uint32_t voxels[kRayLanes];
+        hn::Store(hn::Min(hn::BitCast(words, hn::DemoteTo(ints, offset)), last_voxel), words, voxels);
+        asm("" : "+m"(voxels));  // Or the compiler takes the vector apart in registers.
+        const ByRay value = look_up(to.values, voxels);
         const ByRay reached = hn::Min(hn::Min(x.next, y.next), z.next);
         ByRay weight = hn::Min(reached, until) - from;
         const auto counts = hn::And(weight > shortest, hn::Abs(value) <= all(FLT_MAX));
-        if constexpr (kWeighted) weight *= hn::PromoteTo(kRays, hn::GatherIndex(floats, to.weights, voxel));
+        if constexpr (kWeighted) weight *= look_up(to.weights, voxels);
         if constexpr (kOf == wire::Columns::MEAN) weights = hn::IfThenElse(counts, weights + weight, weights);
         total = hn::IfThenElse(
             counts, kOf == wire::Columns::MAX ? hn::Max(total, value * sign) : total + value * weight, total);
