@@ -1,6 +1,7 @@
 #include "common/reduction/columns.h"
 
 #include <cstring>
+#include <utility>
 
 #include "common/protocol/convert.h"
 #include "common/reduction/sightlines.h"
@@ -8,12 +9,15 @@
 namespace dlvr {
 namespace {
 
+const std::byte* take(size_t size, std::span<const std::byte>& bytes) {
+  require_wire(bytes.size() >= size, "projection");
+  return std::exchange(bytes, bytes.subspan(size)).data();
+}
+
 template <class Number>
-Number take(std::span<const std::byte>& bytes) {
+Number read(const std::byte* bytes) {
   Number number{};
-  require_wire(bytes.size() >= sizeof number, "projection");
-  std::memcpy(&number, bytes.data(), sizeof number);
-  bytes = bytes.subspan(sizeof number);
+  std::memcpy(&number, bytes, sizeof number);
   return number;
 }
 
@@ -38,13 +42,14 @@ ColumnTotals::ColumnTotals(const wire::Reduction& reduction)
       weights_(reduction.columns().of() == wire::Columns::MEAN ? size_ : 0),
       extremes_(takes_extremes(reduction.columns()) ? size_ : 0, -HUGE_VAL) {}
 
-void ColumnTotals::add_packed(std::span<const std::byte> packed) {
+[[gnu::flatten]] void ColumnTotals::add_packed(std::span<const std::byte> packed) {
   while (!packed.empty()) {
-    const auto run = take<PixelRun>(packed);
+    const auto run = read<PixelRun>(take(sizeof(PixelRun), packed));
     require_wire(size_t{run.offset} + run.count <= size_, "run of pixels");
     const auto add_all = [&](auto& totals, auto add) {
       if (totals.empty()) return;
-      for (auto& total : std::span(totals).subspan(run.offset, run.count)) add(total, take<double>(packed));
+      const std::byte* const terms = take(sizeof(double) * run.count, packed);
+      for (size_t n = 0; n < run.count; ++n) add(totals[run.offset + n], read<double>(terms + sizeof(double) * n));
     };
     const auto add_term = [](ReproducibleSum& sum, double term) { sum.add(ReproducibleSum::of(term)); };
     add_all(sums_, add_term);

@@ -19,27 +19,30 @@ struct ReproducibleSum {
     const auto bits = std::bit_cast<uint64_t>(term);
     const int exponent = static_cast<int>(bits >> kFractionBits & 0x7FF), lowest_bit = std::max(exponent - 1, 0);
     const uint64_t leading = uint64_t{1} << kFractionBits, fraction = bits & (leading - 1);
-    ReproducibleSum sum{.top = (lowest_bit + kFractionBits) / kDigitBits};
-    auto rest = static_cast<__uint128_t>(exponent == 0 ? fraction : fraction | leading)
-                << (lowest_bit - sum.lowest_bit());
-    for (int n = kDigits - 1; n >= 0; --n, rest >>= kDigitBits) {
-      const uint64_t digit = static_cast<uint64_t>(rest) & kDigitMask;
-      sum.digits[n] = term < 0 ? -digit : digit;
-    }
-    return sum;
+    const int top = (lowest_bit + kFractionBits) / kDigitBits, below_top = top * kDigitBits - lowest_bit;
+    const uint64_t whole = exponent == 0 ? fraction : fraction | leading, rest = whole << (64 - below_top);
+    const uint64_t sign = 1 - 2 * (bits >> 63);
+    return {top,
+            {sign * (whole >> below_top), sign * (rest >> (64 - kDigitBits)),
+             sign * (rest << kDigitBits >> (64 - kDigitBits))}};
   }
 
-  void add(ReproducibleSum other) {
-    if (other.top > top) std::swap(*this, other);
-    for (int n = top - other.top, from = 0; n < kDigits; ++n, ++from) digits[n] += other.digits[from];
+  void add(const ReproducibleSum& other) {
+    const int highest = std::max(top, other.top);
+    const auto [a, b, c] = digits_from(highest);
+    const auto [x, y, z] = other.digits_from(highest);
+    *this = {highest, {a + x, b + y, c + z}};
   }
 
   double value() const {
-    const auto digit = [this](int n) { return static_cast<__int128_t>(static_cast<int64_t>(digits[n])); };
-    const __int128_t high = (digit(0) << kDigitBits) + digit(1) + (digit(2) >> kDigitBits);
-    const double whole =
-        std::ldexp(static_cast<double>(high), kDigitBits) + static_cast<double>(digits[2] & kDigitMask);
-    return std::ldexp(whole, lowest_bit() + kLeastExponent);
+    const auto carry = [](uint64_t digit) { return static_cast<int64_t>(digit) >> kDigitBits; };
+    const auto kept = [](uint64_t digit) { return static_cast<double>(digit & kDigitMask); };
+    const auto two_to = [](int64_t power) { return std::bit_cast<double>((power + 1023) << kFractionBits); };
+    const uint64_t second = digits[1] + carry(digits[2]);
+    const auto first = static_cast<double>(static_cast<int64_t>(digits[0] + carry(second)));
+    const double whole = (first * two_to(kDigitBits) + kept(second)) * two_to(kDigitBits) + kept(digits[2]);
+    const double root = two_to(((top - (kDigits - 1)) * kDigitBits + kLeastExponent) / 2);  // Its square may not fit.
+    return whole * root * root;
   }
 
   bool operator==(const ReproducibleSum&) const = default;
@@ -51,7 +54,11 @@ struct ReproducibleSum {
   static constexpr int kFractionBits = 52, kLeastExponent = -1074;
   static constexpr uint64_t kDigitMask = (uint64_t{1} << kDigitBits) - 1;
 
-  int lowest_bit() const { return (top - (kDigits - 1)) * kDigitBits; }
+  std::array<uint64_t, kDigits> digits_from(int place) const {
+    if (place == top) return digits;
+    if (place == top + 1) return {0, digits[0], digits[1]};
+    return {0, 0, place == top + 2 ? digits[0] : 0};
+  }
 };
 
 }  // namespace dlvr

@@ -26,6 +26,20 @@ struct alignas(64) Run : std::array<double, kRun> {};
 // Adding this leaves the nearest whole number in a double's low bits.
 constexpr double kShifter = 0x1.8p52;
 
+// By Estrin's scheme, since each of Horner's steps waits for the last. `factor(n)` is that of the nth power.
+template <int kTerms, int kFirst = 0, int kStride = 1>
+HWY_INLINE double polynomial(double x, auto factor) {
+  if constexpr (kFirst + kStride >= kTerms) {
+    constexpr double kFactor = decltype(factor)()(kFirst);
+    return kFactor;
+  } else {
+    return polynomial<kTerms, kFirst, 2 * kStride>(x * x, factor) +
+           x * polynomial<kTerms, kFirst + kStride, 2 * kStride>(x * x, factor);
+  }
+}
+
+constexpr double factorial(int n) { return n > 1 ? n * factorial(n - 1) : 1; }
+
 // The C library's logarithm and exponential, and Highway's, round by whether the processor can fuse a multiply and add.
 HWY_INLINE double logarithm(double x) {
   const bool is_tiny = x < DBL_MIN;
@@ -36,9 +50,7 @@ HWY_INLINE double logarithm(double x) {
   const double twos = std::bit_cast<double>(std::bit_cast<uint64_t>(kShifter) + exponent) -
                       (is_tiny ? kShifter + 1077 : kShifter + 1023);
   const double ratio = (near_one - 1) / (near_one + 1), square = ratio * ratio;
-  double series = 0;
-#pragma GCC unroll 16
-  for (int odd = 21; odd > 0; odd -= 2) series = series * square + 2.0 / odd;
+  const double series = 2 + square * polynomial<10>(square, [](int n) { return 2.0 / (2 * n + 3); });
   const double usual = twos * std::numbers::ln2 + ratio * series;
   return x > 0 ? (x < HUGE_VAL ? usual : x) : (x == 0 ? -HUGE_VAL : double{NAN});
 }
@@ -47,9 +59,7 @@ HWY_INLINE double exponential(double x) {
   constexpr double kLn2High = 0x1.62e42feep-1, kLn2Low = 0x1.a39ef35793c76p-33;
   const double shifted = x * std::numbers::log2e + kShifter, twos = shifted - kShifter;
   const double rest = (x - twos * kLn2High) - twos * kLn2Low;
-  double series = 1;
-#pragma GCC unroll 16
-  for (int term = 13; term > 0; --term) series = 1 + series * (rest * (1.0 / term));
+  const double series = 1 + rest * polynomial<13>(rest, [](int n) { return 1 / factorial(n + 1); });
   const double usual = series * std::bit_cast<double>((std::bit_cast<uint64_t>(shifted) + 1023) << 52);
   return x < -708 ? 0 : x > 709 ? HUGE_VAL : usual;
 }

@@ -1,14 +1,13 @@
 #include "holder/reducing/tile_kernels.h"
 
 #include <cfloat>
+#include <numbers>
 #include <numeric>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "holder/reducing/tile_kernels.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
-// After the above.
-#include <hwy/contrib/math/math-inl.h>
 
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
@@ -50,11 +49,22 @@ HWY_INLINE Ints search_slots(const ValueBins& axis, Floats value) {
   return slot;
 }
 
+// Of normal, positive numbers, to 3e-7 and a few roundings. The polynomial meets it at Chebyshev's nodes.
+HWY_INLINE Floats rough_log(Floats value) {
+  const Ints bits = hn::BitCast(kInts, value);
+  const Ints twos = hn::ShiftRight<23>(bits - hn::Set(kInts, std::bit_cast<int32_t>(std::numbers::sqrt2_v<float> / 2)));
+  const Floats x = hn::BitCast(kFloats, bits - hn::ShiftLeft<23>(twos)) - hn::Set(kFloats, 1), square = x * x;
+  const auto line = [x](float start, float slope)
+                        HWY_ATTR { return hn::MulAdd(x, hn::Set(kFloats, slope), hn::Set(kFloats, start)); };
+  const Floats low = hn::MulAdd(square, line(-0.5000143F, 0.332983F), line(3.5902293e-08F, 1.0000042F));
+  const Floats high = hn::MulAdd(square, line(-0.18732522F, 0.11324219F), line(-0.24902803F, 0.2069004F));
+  return hn::MulAdd(hn::ConvertTo(kFloats, twos), hn::Set(kFloats, std::numbers::ln2_v<float>),
+                    hn::MulAdd(square * square, high, low));
+}
+
 // Gives false if one of them is in doubt.
-HWY_INLINE bool calculate_slots(const ValueBins::Spacing& spacing, int bins, Floats value, Ints& slot) {
-  const Floats least = hn::Set(kFloats, spacing.is_log ? FLT_MIN : -FLT_MAX), half = hn::Set(kFloats, 0.5F);
-  Floats place = hn::Min(hn::IfThenElse(value >= least, value, least), hn::Set(kFloats, FLT_MAX));
-  if (spacing.is_log) place = hn::Log(kFloats, place);
+HWY_INLINE bool calculate_slots(const ValueBins::Spacing& spacing, int bins, Floats place, Ints& slot) {
+  const Floats half = hn::Set(kFloats, 0.5F);
   place = (place - hn::Set(kFloats, spacing.start)) * hn::Set(kFloats, spacing.scale);
   place = hn::Min(hn::Max(place, hn::Neg(half)), hn::Set(kFloats, static_cast<float>(bins)) + half);
   const Floats bin = hn::Floor(place);
@@ -76,10 +86,23 @@ void find_value_slots(const ValueBins& axis, SlotRange within, const float* fiel
     }
     return;
   }
+  if (!axis.spacing) {
+    for (int n = 0; n < count; n += kLanes)
+      hn::Store(search_slots(axis, hn::Load(kFloats, field + n)), kInts, slots + n);
+    return;
+  }
+  // In one loop, these would be too long a chain for the processor to overlap with the next.
+  const ValueBins::Spacing spacing = *axis.spacing;
+  const Floats least = hn::Set(kFloats, spacing.is_log ? FLT_MIN : -FLT_MAX);
   for (int n = 0; n < count; n += kLanes) {
     const Floats value = hn::Load(kFloats, field + n);
-    Ints slot = hn::Zero(kInts);
-    if (!axis.spacing || !calculate_slots(*axis.spacing, axis.bins, value, slot)) slot = search_slots(axis, value);
+    const Floats place = hn::Min(hn::IfThenElse(value >= least, value, least), hn::Set(kFloats, FLT_MAX));
+    hn::Store(hn::BitCast(kInts, spacing.is_log ? rough_log(place) : place), kInts, slots + n);
+  }
+  for (int n = 0, bins = axis.bins; n < count; n += kLanes) {
+    Ints slot = hn::Load(kInts, slots + n);
+    if (!calculate_slots(spacing, bins, hn::BitCast(kFloats, slot), slot))
+      slot = search_slots(axis, hn::Load(kFloats, field + n));
     hn::Store(slot, kInts, slots + n);
   }
 }
