@@ -598,6 +598,7 @@ components:
               scale: {enum: [linear, log]}
         allow_missing: {type: boolean, default: false}
         progress: {type: boolean, default: false}
+        binary: {type: boolean, default: false, description: A picture's values follow each part's line as bytes.}
     Orbit:
       type: object
       minProperties: 1

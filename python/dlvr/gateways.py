@@ -39,6 +39,9 @@ LONGEST_ROUND_TRIP_S = 0.8
 
 _SLICE_BYTES = 256 << 10
 
+# Gets a line of an answer, and gives room for any bytes that follow it.
+OnLine = Callable[[bytes], memoryview | None]
+
 
 @dataclass
 class Timing:
@@ -130,15 +133,20 @@ def _send(
     connection.request(method, target, slices, headers | {"Content-Length": str(len(body))})
 
 
-def _pass_lines(response: http.client.HTTPResponse, on_line: Callable[[bytes], None]) -> None:
+def _pass_lines(response: http.client.HTTPResponse, on_line: OnLine) -> None:
     """readline() would take a broken connection for the answer's end."""
     begun = bytearray()
     while more := response.read1(_SLICE_BYTES):
-        *ends, rest = more.split(b"\n")
-        for end in ends:
-            on_line(bytes(begun + end))
+        while b"\n" in more:
+            end, more = more.split(b"\n", 1)
+            room = on_line(bytes(begun + end))
             begun.clear()
-        begun += rest
+            if room:
+                early, more = more[: len(room)], more[len(room) :]
+                room[: len(early)] = early
+                if (rest := room[len(early) :]) and response.readinto(rest) < len(rest):
+                    raise http.client.IncompleteRead(early)
+        begun += more
 
 
 class Hangup(ForkSafe):
@@ -251,7 +259,7 @@ class Gateways(ForkSafe):
         *,
         limit_s: float = 2.0,
         timeout_s: float = USUAL_TIMEOUT_S,
-        on_line: Callable[[bytes], None] | None = None,
+        on_line: OnLine | None = None,
     ) -> bytes:
         """As call(). A gateway that shows signs of life has `timeout_s` to begin its answer. See exchange() too."""
         send = partial(self.exchange, method=method, path=path, body=payload, timeout_s=timeout_s, on_line=on_line)
@@ -327,7 +335,7 @@ class Gateways(ForkSafe):
         headers: dict[str, str] | None = None,
         timing: Timing | None = None,
         longest_idle_s: float = LONGEST_IDLE_S,
-        on_line: Callable[[bytes], None] | None = None,
+        on_line: OnLine | None = None,
     ) -> bytes:
         """One call to one gateway, which may be silent for `timeout_s`. Raises Refused or Unreachable.
 

@@ -45,8 +45,8 @@ class Projection:
     plane: Json | None = field(default=None, repr=False)
 
     @classmethod
-    def from_answers(cls, dataset: Json, request: Json, answers: list[Json]) -> Projection:
-        first, plane = answers[0], answers[0].get("plane")
+    def from_answers(cls, request: Json, answers: list[Json]) -> Projection:
+        first, plane, dataset = answers[0], answers[0].get("plane"), answers[0]["description"]
         if plane:
             extent = tuple(side * half for side in plane["width"] for half in (-0.5, 0.5))
         else:

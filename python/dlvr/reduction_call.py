@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
-import base64
 import contextlib
 import json
 import threading
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -40,15 +39,53 @@ class _Bar:
             self._bar.close()
 
 
+class _CallersError(Exception):
+    """Carries an error of the caller's function, which could pass for a failure of the connection."""
+
+
+@contextlib.contextmanager
+def _showing(name: str, progress: bool | ShareDone) -> Iterator[ShareDone]:
+    def show(done: float) -> None:
+        try:
+            if progress:
+                (bar if progress is True else progress)(done)
+        except Exception as error:
+            raise _CallersError(error) from None
+
+    with contextlib.closing(_Bar(name)) as bar:
+        try:
+            yield show
+        except _CallersError as carried:
+            raise carried.args[0] from None
+
+
+class _Picture:
+    """Its parts are read straight into place, unless they are narrower than it."""
+
+    def __init__(self, shape: list[int]) -> None:
+        self._values = self._place = self._part = np.empty(shape, "<f8")
+
+    def room_for(self, part: Json) -> memoryview:
+        (top, left), (height, width) = part["first"], part["size"]
+        self._place = self.whole()[top : top + height, left : left + width]
+        self._part = np.ascontiguousarray(self._place)
+        return self._part.data.cast("B")
+
+    def whole(self) -> Any:
+        if self._part is not self._place:
+            self._place[:] = self._part
+        return self._values
+
+
 class _Call:
     """Two gateways may answer at once, if the first seemed stalled. Their results are the same."""
 
     def __init__(self, request: Json, progress: ShareDone | None) -> None:
-        self._request, self._progress = request | {"progress": True}, progress
+        self._request, self._progress = request | {"progress": True, "binary": True}, progress
         self._lock = threading.Lock()
         self._timesteps: list[int] = []
         self._results: dict[int, Json] = {}
-        self._pictures: dict[int, Any] = {}  # By thread: two gateways may lack different blocks.
+        self._pictures: dict[threading.Thread, _Picture] = {}  # Two gateways may lack different blocks.
         self._done_before = self._done = 0.0
 
     def body(self) -> bytes:
@@ -62,26 +99,25 @@ class _Call:
             rest = {"timesteps": left, "dataset_id": first["dataset_id"], "bins": first.get("bins")}
             return to_json(self._request | rest).encode()
 
-    def take(self, text: bytes) -> None:
-        line = json.loads(text)
+    def take(self, text: bytes) -> memoryview | None:
+        line, thread = json.loads(text), threading.current_thread()
         with self._lock:
             if line["status"] == "running":
                 self._done = max(self._done, self._done_before + (1 - self._done_before) * line["done"])
                 if self._progress:
                     self._progress(self._done)
             elif line["status"] == "part":
-                picture = self._pictures.setdefault(threading.get_ident(), np.empty(line["shape"]))
-                place = tuple(
-                    slice(first, first + size) for first, size in zip(line["first"], line["size"], strict=True)
-                )
-                picture[place] = np.frombuffer(base64.b64decode(line["values"]), "<f8").reshape(line["size"])
+                if line["first"] == [0, 0]:
+                    self._pictures[thread] = _Picture(line["shape"])
+                return self._pictures[thread].room_for(line)
             elif line["status"] == "ok":
                 if "shape" in line:
-                    line["values"] = self._pictures.pop(threading.get_ident())
+                    line["values"] = self._pictures.pop(thread).whole()
                 self._timesteps = self._timesteps or line.get("timesteps", [line["timestep"]])
                 self._results.setdefault(line["timestep"], line)
             else:
                 raise Refused(line, line["http_status"])
+        return None
 
     def results(self) -> list[Json]:
         with self._lock:
@@ -96,8 +132,7 @@ class _Call:
 def call_derivation(gateways: Gateways, name: str, request: Json, progress: bool | ShareDone) -> Json:
     """Gives the derived dataset's description."""
     saved: Json = {}
-    with contextlib.closing(_Bar(name)) as bar:
-        show = bar if progress is True else progress or (lambda done: None)
+    with _showing(name, progress) as show:
 
         def take(text: bytes) -> None:
             line = json.loads(text)
@@ -116,8 +151,8 @@ def call_derivation(gateways: Gateways, name: str, request: Json, progress: bool
 
 def call_reduction(gateways: Gateways, request: Json, progress: bool | ShareDone) -> list[Json]:
     """Gives each timestep's answer."""
-    with contextlib.closing(_Bar(request["dataset"])) as bar:
-        call = _Call(request, bar if progress is True else progress or None)
+    with _showing(request["dataset"], progress) as show:
+        call = _Call(request, show)
         last = gateways.call_for_bytes("POST", "/v1/reductions", call.body, timeout_s=READ_TIMEOUT_S, on_line=call.take)
         if last:
             call.take(last)

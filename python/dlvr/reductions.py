@@ -168,8 +168,7 @@ class Reductions:
         for key in what.keys() & {"axis", "up"}:
             what[key] = in_units(what[key], units_of(what[key]), key)
         request, answers = self._ask(what, name, [], **options)
-        path = f"{dataset_path(answers[0]['inputs'][0])}?dataset_id={answers[0]['dataset_id']}"
-        return Projection.from_answers(self._gateways.call("GET", path), request, answers)
+        return Projection.from_answers(request, answers)
 
     def _reduce(self, kind: type[_Result], name: str, axes: list[Json], /, **options: Any) -> _Result:
         request, answers = self._ask({"kind": kind.__name__.lower()}, name, axes, **options)

@@ -61,17 +61,22 @@ wire::Reduction part_of(const wire::Reduction& whole, size_t number) {
 }
 
 std::string part_line(const wire::Reduction& whole, const wire::Reduction& part, const ColumnTotals& totals,
-                      uint32_t timestep) {
-  const Json head = {
+                      uint32_t timestep, bool is_binary) {
+  Json head = {
       {"status", "part"},
       {"timestep", timestep},
       {"shape", shape_of(whole)},
       {"first", by_side(whole, [&](int axis) { return picture_of(part).low[axis] - picture_of(whole).low[axis]; })},
       {"size", shape_of(part)}};
+  const std::vector<double> values = totals.values();
+  const size_t bytes = sizeof(double) * values.size();
+  if (is_binary) {
+    head["bytes"] = bytes;
+    return std::move((dump(head) + '\n').append(reinterpret_cast<const char*>(values.data()), bytes));
+  }
   std::string line = dump(head);
   line.replace(line.size() - 1, 1, R"(,"values":")");
-  const std::vector<double> values = totals.values();
-  const size_t start = line.size(), bytes = sizeof(double) * values.size();
+  const size_t start = line.size();
   line.reserve(start + bytes / 3 * 4 + 8);
   line.resize(start + (bytes + 2) / 3 * 4);
   EVP_EncodeBlock(reinterpret_cast<unsigned char*>(&line[start]), reinterpret_cast<const unsigned char*>(values.data()),

@@ -87,10 +87,12 @@ class Reducer {
         missing.erase(std::ranges::unique(missing).begin(), missing.end());
         json["missing_blocks"] = missing;
         if (request_.is_series && is_first) json["timesteps"] = timesteps_;
+        if (reduction.has_columns() && is_first) json["description"] = to_json(datasets_[0]->description);
         totals = {};
         return line_for(std::move(json), timestep);
       };
-      line = co_await off_loop_if_large(totals.size() + missing.size() + (is_first ? timesteps_.size() : 0), write);
+      const size_t lists = is_first ? timesteps_.size() + datasets_[0]->description.times.size() : 0;
+      line = co_await off_loop_if_large(totals.size() + missing.size() + lists, write);
     }
     co_return line;
   }
@@ -150,7 +152,9 @@ class Reducer {
     for (size_t number = 0; number < part_count(whole); ++number) {
       wire::Reduction part = part_of(whole, number);
       ColumnTotals totals = co_await pass<ColumnTotals>(part, request_.fields, timestep, missing);
-      const auto write = [&] { return part_line(whole, part, std::exchange(totals, {}), timestep); };
+      const auto write = [&] {
+        return part_line(whole, part, std::exchange(totals, {}), timestep, request_.wants_binary);
+      };
       std::string line = co_await off_loop_if_large(totals.size(), write);
       co_await hooks_.send(std::move(line));
     }

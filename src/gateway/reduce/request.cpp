@@ -81,7 +81,7 @@ ReductionRequest::ReductionRequest(const Json& json) {
   const JsonField request(json);
   request.allow_only({"kind", "dataset", "dataset_id", "timestep", "timesteps",     "level",    "weight",
                       "bins", "box",     "sphere",     "where",    "allow_missing", "progress", "axis",
-                      "of",   "up",      "centre",     "width",    "pixels",        "depth"});
+                      "of",   "up",      "centre",     "width",    "pixels",        "depth",    "binary"});
   kind = static_cast<Kind>(request["kind"].one_of({"statistics", "profile", "histogram", "projection", "slice"}));
   reduction.set_kind(kind == Kind::histogram ? wire::Reduction::COUNTS : wire::Reduction::MOMENTS);
   field_named(request["dataset"]);
@@ -100,6 +100,7 @@ ReductionRequest::ReductionRequest(const Json& json) {
   if (const auto where = request.find("where")) read_where(*where);
   allows_missing = flag(request, "allow_missing");
   wants_progress = flag(request, "progress");
+  wants_binary = flag(request, "binary");
 
   const auto stated = request.find("bins");
   read_columns(request);

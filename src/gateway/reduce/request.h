@@ -28,7 +28,7 @@ struct ReductionRequest {
   FormulaInputs inputs;
   std::optional<DatasetId> dataset_id;
   std::vector<uint32_t> timesteps;  // If none, all that are ready, or the first.
-  bool is_series = false, allows_missing = false, wants_progress = false;
+  bool is_series = false, allows_missing = false, wants_progress = false, wants_binary = false;
   std::optional<Box> box;
   std::optional<PlaneRequest> plane;
   std::vector<Bins> bins;

@@ -1,7 +1,6 @@
 // The commands that have the holders reduce a timestep to a few numbers.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <openssl/evp.h>
 
 #include <ranges>
 
@@ -160,16 +159,13 @@ void run(const ReduceOptions& options, const char* kind) {
 void paste(const Json& part, size_t start, std::string& pictures) {
   using Pair = std::array<uint32_t, 2>;
   const Pair shape = part.at("shape"), first = part.at("first"), size = part.at("size");
-  const auto& text = part.at("values").get_ref<const std::string&>();
-  std::vector<unsigned char> bytes(text.size());
-  const int decoded =
-      EVP_DecodeBlock(bytes.data(), reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()));
+  const auto& bytes = part.at("values").get_ref<const std::string&>();
   const size_t row_bytes = sizeof(double) * size[1];
   pictures.resize(start + sizeof(double) * shape[0] * shape[1]);
-  if (std::cmp_less(decoded, row_bytes * size[0])) throw std::runtime_error("the gateway's answer is malformed");
+  if (bytes.size() != row_bytes * size[0]) throw std::runtime_error("the gateway's answer is malformed");
   for (size_t row = 0; row < size[0]; ++row) {
-    pictures.replace(start + sizeof(double) * ((first[0] + row) * shape[1] + first[1]), row_bytes,
-                     reinterpret_cast<const char*>(bytes.data()) + row * row_bytes, row_bytes);
+    pictures.replace(start + sizeof(double) * ((first[0] + row) * shape[1] + first[1]), row_bytes, bytes,
+                     row * row_bytes, row_bytes);
   }
 }
 

@@ -66,9 +66,11 @@ struct GatewayConnection::State {
   }
 
   asio::awaitable<void> read_lines(boost::beast::flat_buffer& buffer, http::response_parser<http::string_body>& parser,
-                                   const std::function<void(std::string_view)>& on_line) {
+                                   const std::function<size_t(std::string_view)>& on_line) {
     parser.body_limit(boost::none);
     std::string& text = parser.get().body();
+    buffer.reserve(64 << 10);  // Or it reads 512 bytes at a time.
+    size_t following = 0;
     for (asio::steady_timer silence(line->io()); !parser.is_done();) {
       silence.expires_after(kLongestSilenceBetweenLines);
       silence.async_wait([this](boost::system::error_code cancelled) {
@@ -77,9 +79,12 @@ struct GatewayConnection::State {
       size_t searched = text.size();
       co_await http::async_read_some(line->stream(), buffer, parser, asio::use_awaitable);
       silence.cancel();
-      for (size_t end = 0; (end = text.find('\n', std::exchange(searched, 0))) != std::string::npos;
-           text.erase(0, end + 1))
-        on_line(std::string_view(text).substr(0, end));
+      while (true) {
+        const size_t last = following > 0 ? following - 1 : text.find('\n', std::exchange(searched, 0));
+        if (last >= text.size()) break;
+        following = on_line(std::string_view(text).substr(0, last + 1));
+        text.erase(0, last + 1);
+      }
     }
   }
 

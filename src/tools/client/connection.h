@@ -25,7 +25,8 @@ struct HttpCall {
   std::optional<StatedLink> link;
   std::function<std::string()> late_body;  // In place of `body`. It is called once the connection is open.
   // Gets the lines of an answer in lines of JSON as they come, which are then not in its body.
-  std::function<void(std::string_view)> on_line;
+  // It gives the length of any bytes that follow the line, and then gets those as the next.
+  std::function<size_t(std::string_view)> on_line;
 };
 
 struct HttpAnswer {

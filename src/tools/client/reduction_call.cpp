@@ -1,5 +1,7 @@
 #include "tools/client/reduction_call.h"
 
+#include <utility>
+
 #include "common/base/fault.h"
 
 namespace dlvr {
@@ -12,16 +14,29 @@ void call_with_progress(Client& client, const std::string& path, Json& request,
   request["progress"] = true;
   std::optional<HttpAnswer> refusal;
   bool is_whole = false;
-  const auto on_line = [&](std::string_view text) {
-    const Json line = parse_json(text, "the gateway's answer");
-    if (line.at("status") == "running") return progress(line.at("done"));
-    if (line.at("status") == "refused") {
+  Json announced;  // A line whose bytes come next.
+  const auto on_line = [&](std::string_view text) -> size_t {
+    Json line = std::exchange(announced, {});
+    if (!line.is_null()) {
+      line["values"] = text;
+    } else if (line = parse_json(text, "the gateway's answer"); line.contains("bytes")) {
+      announced = line;
+      return line["bytes"];
+    }
+    if (line.at("status") == "running") {
+      progress(line.at("done"));
+    } else if (line.at("status") == "refused") {
       refusal = {line.at("http_status"), std::string(text)};
     } else if (!is_whole) {
       is_whole = take(line);
     }
+    return 0;
   };
-  const HttpCall call{.method = "POST", .path = path, .late_body = [&] { return dump(request); }, .on_line = on_line};
+  const auto begin = [&] {
+    announced = {};
+    return dump(request);
+  };
+  const HttpCall call{.method = "POST", .path = path, .late_body = begin, .on_line = on_line};
   const std::string last = body_or_throw(client.call(call, kNoLimit));
   if (!last.empty()) on_line(last);
   if (refusal) body_or_throw(*refusal);
@@ -32,6 +47,7 @@ void call_with_progress(Client& client, const std::string& path, Json& request,
 
 void call_reduction(Client& client, Json request, const std::function<void(const Json&)>& take,
                     const std::function<void(double)>& progress) {
+  request["binary"] = true;
   const auto take_line = [&](const Json& line) {
     take(line);
     if (line.at("status") == "part") return false;
