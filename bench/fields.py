@@ -1,4 +1,4 @@
-"""Times work on two fields, beside one another and apart, and expressions against yt.
+"""Times work on two fields, beside one another and apart.
 
 PYTHONPATH=python:tests/cluster /usr/bin/python3 bench/fields.py [SIDE [HOLDERS [OPTION OF `dlvr up`...]]]
 """
@@ -12,13 +12,11 @@ from functools import partial
 from typing import Any
 
 import numpy as np
-import yt
 
 import dlvr
 from harness import temporary_cluster
 
 ROUNDS, FRAMES = 3, 8
-EXPRESSIONS = "nova * web**2 / 2", "log10(web / nova**(5/3))"
 
 
 def report(what: str, ways: dict[str, Callable[[], object]]) -> None:
@@ -32,26 +30,7 @@ def report(what: str, ways: dict[str, Callable[[], object]]) -> None:
     print(what, *(f"| {name}: {', '.join(each)} ms" for name, each in times.items()), flush=True)
 
 
-def against_yt(client: dlvr.Client) -> None:
-    arrays = {name: np.asarray(client.voxels(name)).T.astype(float) for name in ("nova", "web")}
-    loaded = yt.load_uniform_grid(arrays, arrays["nova"].shape)
-    for number, text in enumerate(EXPRESSIONS):
-
-        def derived(field: Any, data: Any, text: str = text) -> Any:
-            return data.ds.arr(eval(text, vars(np) | {name: data["stream", name].d for name in arrays}), "")
-
-        name = "stream", f"derived{number}"
-        loaded.add_field(name, derived, "cell", units="")
-        ways: dict[str, Any] = {
-            "ours": lambda text=text: client.statistics(text).integral,
-            "yt": lambda name=name: float(loaded.all_data().sum(name)),
-        }
-        np.testing.assert_allclose(ways["ours"](), ways["yt"](), rtol=1e-6)
-        report(text, ways)
-
-
 def main(side: int, holders: int, options: list[str]) -> None:
-    yt.set_log_level("error")
     with temporary_cluster("--holders", holders, "--gateways", 1, "--groups", 3, *options) as cluster:
         client = dlvr.Client.local(cluster.dir)
         size = "--size", side, "--block", int(np.clip(side // 4, 32, 256))
@@ -71,7 +50,6 @@ def main(side: int, holders: int, options: list[str]) -> None:
             nova, web = (np.asarray(client.voxels(name)) for name in ("nova", "web"))
             client.upload(f"d{time.time_ns()}", nova * web**2 / 2, beside="nova", progress=False)
 
-        against_yt(client)
         report("weighted profile", {way: partial(client.profile, "nova", weight=name) for way, name in seconds.items()})
         report("frames", {"plain": draw} | {way: partial(draw, colour_by=name) for way, name in seconds.items()})
         report("derive", {way: partial(derive, name) for way, name in seconds.items()} | {"Python": through_python})

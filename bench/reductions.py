@@ -1,19 +1,23 @@
-"""Times reductions against yt on the same cores, and frames while a long one runs.
+"""Times reductions through Python, HTTP and the command against yt on the same cores, and frames beside one.
 
 PYTHONPATH=python:tests/cluster /usr/bin/python3 bench/reductions.py [SIDE…]
 
 yt has its data in memory already, as floats, and the holders have theirs coded in the page cache. yt uses one core.
+Only the command's times include starting a process.
 """
 
 from __future__ import annotations
 
 import contextlib
+import http.client
+import json
 import os
 import sys
 import threading
 import time
 from collections.abc import Callable
-from typing import Any
+from functools import partial
+from typing import Any, NamedTuple
 
 import numpy as np
 import yt
@@ -21,10 +25,23 @@ import yt
 import dlvr
 from harness import Cluster, temporary_cluster
 
-ROUNDS, FRAMES = 3, 8
+ROUNDS, FRAMES = 5, 8
 DENSITY, HEAT, RADIUS = ("stream", "density"), ("stream", "heat"), ("index", "radius")
 
 Call = Callable[[], Any]
+
+
+class Ways(NamedTuple):
+    """The first two give the same numbers. The others ask the gateway the same."""
+
+    python: Call
+    yt: Call
+    request: dict[str, Any]
+    command: str
+
+
+def listed(numbers: Any) -> str:
+    return ",".join(map(str, numbers))
 
 
 def seconds_of(call: Call) -> float:
@@ -33,8 +50,8 @@ def seconds_of(call: Call) -> float:
     return time.perf_counter() - start
 
 
-def pairs(client: dlvr.Client, side: int) -> dict[str, tuple[Call, Call]]:
-    """Each gives the same numbers in both. Each of yt's begins with a new selection, which has read nothing yet."""
+def cases(client: dlvr.Client, side: int) -> dict[str, Ways]:
+    """Each of yt's begins with a new selection, which has read nothing yet."""
     nova, web, centre, edges = f"nova{side}", f"web{side}", [side / 2] * 3, np.linspace(0, side / 2, 65)
     data = {"density": client.voxels(nova).values.T, "heat": client.voxels(web).values.T}
     ranges = [(float(values.min()) / 2 + 1e-9, float(values.max()) * 2) for values in data.values()]
@@ -43,6 +60,7 @@ def pairs(client: dlvr.Client, side: int) -> dict[str, tuple[Call, Call]]:
     limits, logs = dict(zip((DENSITY, HEAT), ranges, strict=True)), {DENSITY: True, HEAT: True}
     # yt's outermost rays lie on its picture's edges.
     tilt, up, width, pixels = [0.3, 1, -0.6], [0, 0, 1], 1.75 * side, int(1.75 * side)
+    plane: dict[str, Any] = {"axis": tilt, "width": width * pixels / (pixels - 1), "pixels": pixels}
 
     def our_statistics() -> Any:
         found = client.statistics(nova)
@@ -59,38 +77,79 @@ def pairs(client: dlvr.Client, side: int) -> dict[str, tuple[Call, Call]]:
     def their_histogram(fields: list[Any], bins: int, summed: Any) -> Any:
         return yt.create_profile(loaded.all_data(), fields, summed, bins, limits, logs, None, None)[summed].d
 
+    def by_value(field: int, count: int) -> dict[str, Any]:
+        return {"dataset": (nova, web)[field], "count": count, "range": ranges[field], "scale": "log"}
+
+    def expression(text: str) -> Ways:
+        def derived(field: Any, data: Any) -> Any:
+            return data.ds.arr(eval(text, vars(np) | {nova: data[DENSITY].d, web: data[HEAT].d}), "")
+
+        loaded.add_field(("stream", text), derived, "cell", units="")
+        return Ways(
+            lambda: client.statistics(text).integral,
+            lambda: float(loaded.all_data().sum(("stream", text))),
+            {"kind": "statistics", "dataset": text},
+            f"statistics --dataset {text}",
+        )
+
     return {
-        "statistics": (our_statistics, their_statistics),
-        "radial profile": (lambda: np.nan_to_num(client.profile(nova, centre, edges).mean), their_profile),
-        "histogram": (
+        "statistics": Ways(
+            our_statistics, their_statistics, {"kind": "statistics", "dataset": nova}, f"statistics --dataset {nova}"
+        ),
+        "radial profile": Ways(
+            lambda: np.nan_to_num(client.profile(nova, centre, edges).mean),
+            their_profile,
+            {"kind": "profile", "dataset": nova, "bins": [{"edges": list(edges)}]},
+            f"profile --dataset {nova} --edges {listed(edges)}",
+        ),
+        "histogram": Ways(
             lambda: client.histogram(web, 256, ranges[1], scale="log").count,
             lambda: their_histogram([HEAT], 256, ("index", "ones")),
+            {"kind": "histogram", "dataset": web, "bins": [by_value(1, 256)]},
+            f"histogram --dataset {web} --bins 256 --range {listed(ranges[1])} --scale log",
         ),
-        "projection": (
-            lambda: client.project(nova).values.sum(),
-            lambda: loaded.proj(DENSITY, "z", data_source=loaded.all_data())[DENSITY].d.sum(),
-        ),
-        "oblique projection": (
-            lambda: client.project(nova, tilt, up=up, width=width * pixels / (pixels - 1), pixels=pixels).values.sum(),
-            lambda: yt.off_axis_projection(loaded, centre, tilt, width, pixels, DENSITY, north_vector=up).d.sum(),
-        ),
-        "phase plot": (
+        "phase plot": Ways(
             lambda: client.phase(nova, web, 64, ranges, scale="log", weight=nova).weight,
             lambda: their_histogram([DENSITY, HEAT], 64, DENSITY),
+            {"kind": "histogram", "dataset": nova, "weight": nova, "bins": [by_value(0, 64), by_value(1, 64)]},
+            f"histogram --dataset {nova} --range {listed(ranges[0])} --scale log --weight {nova} "
+            f"--with {web} --with-range {listed(ranges[1])} --with-scale log",
         ),
+        "projection": Ways(
+            lambda: client.project(nova).values.sum(),
+            lambda: loaded.proj(DENSITY, "z", data_source=loaded.all_data())[DENSITY].d.sum(),
+            {"kind": "projection", "dataset": nova},
+            f"project --dataset {nova}",
+        ),
+        "oblique projection": Ways(
+            lambda: client.project(nova, **plane).values.sum(),
+            lambda: yt.off_axis_projection(loaded, centre, tilt, width, pixels, DENSITY, north_vector=up).d.sum(),
+            {"kind": "projection", "dataset": nova} | plane,
+            f"project --dataset {nova} --axis {listed(tilt)} --width {plane['width']} --pixels {pixels}",
+        ),
+        "a * b**2 / 2": expression(f"{nova}*{web}**2/2"),
+        "log10(b / a**(5/3))": expression(f"log10({web}/{nova}**(5/3))"),
     }
 
 
-def compare(client: dlvr.Client, side: int) -> None:
-    for name, (ours, theirs) in pairs(client, side).items():
-        np.testing.assert_allclose(ours(), theirs(), rtol=1e-5)
-        own, other = np.array([(seconds_of(ours), seconds_of(theirs)) for _ in range(ROUNDS)]).T * 1000
-        print(
-            f"| {side}³ | {name} | {np.median(own):.1f} ({own.min():.1f} to {own.max():.1f}) "
-            f"| {np.median(other):.0f} ({other.min():.0f} to {other.max():.0f}) "
-            f"| {np.median(other) / np.median(own):.0f} |",
-            flush=True,
-        )
+def compare(cluster: Cluster, client: dlvr.Client, side: int) -> None:
+    connection = http.client.HTTPConnection(cluster.gateways[0].url.removeprefix("http://"))
+
+    def post(request: dict[str, Any]) -> None:
+        connection.request("POST", "/v1/reductions", json.dumps(request), {"Authorization": f"Bearer {cluster.token}"})
+        assert b'"ok"' in connection.getresponse().read().rsplit(b"\n", 2)[-2]
+
+    for name, ways in cases(client, side).items():
+        np.testing.assert_allclose(ways.python(), ways.yt(), rtol=1e-5)
+        output = ["-o", cluster.dir / "projection.npy"] if "projection" in name else []
+        command = partial(cluster.run, *ways.command.split(), "--json", *output)
+        calls: list[Call] = [ways.python, partial(post, ways.request), command, ways.yt]
+        connection.connect()
+        times = 1000 * np.array([[seconds_of(call) for call in calls] for _ in range(ROUNDS)]).T
+        connection.close()
+        cells = [f"{np.median(each):.1f} ({each.min():.1f} to {each.max():.1f})" for each in times]
+        ratios = ", ".join(f"{np.median(times[-1]) / np.median(each):.1f}" for each in times[:-1])
+        print(f"| {side}³", name, *cells, f"{ratios} |", sep=" | ", flush=True)
 
 
 def frames_beside(cluster: Cluster, name: str) -> None:
@@ -101,7 +160,7 @@ def frames_beside(cluster: Cluster, name: str) -> None:
             if stop.is_set():
                 raise InterruptedError
 
-        with contextlib.suppress(dlvr.DlvrError), dlvr.Client.local(cluster.dir) as other:
+        with contextlib.suppress(InterruptedError), dlvr.Client.local(cluster.dir) as other:
             other.profile(name, timesteps=[0] * 2000, progress=progress)
 
     def draw(client: dlvr.Client, angle: float) -> tuple[float, float]:
@@ -133,14 +192,15 @@ def frames_beside(cluster: Cluster, name: str) -> None:
 def main(sides: list[int]) -> None:
     yt.set_log_level("error")
     yt.config.ytcfg["yt", "suppress_stream_logging"] = True
-    print(f"{len(os.sched_getaffinity(0))} cores\n| voxels | reduction | ms | yt, ms | times as fast |")
+    print(f"{len(os.sched_getaffinity(0))} cores")
+    print("| voxels | reduction | Python, ms | HTTP | command | yt | times as fast |")
     with temporary_cluster("--holders", 3, "--gateways", 1, "--groups", 3) as cluster:
         with dlvr.Client.local(cluster.dir) as client:
             for side in sides:
                 for kind in "nova", "web":
                     block = int(np.clip(2 ** int(np.log2(side / 4)), 32, 256))
                     cluster.run("synth", "--dataset", f"{kind}{side}", "--kind", kind, "--size", side, "--block", block)
-                compare(client, side)
+                compare(cluster, client, side)
         frames_beside(cluster, f"nova{sides[-1]}")
 
 

@@ -38,7 +38,7 @@ Only the margin crosses a link: by arithmetic, 20% of a block of 256³ for each 
 
 ## Times
 
-`bench/fields.py`, with nine holders and a gateway on four cores of a shared AMD EPYC that was also compiling. Each cell has three runs, taken in turn, in ms.
+`bench/fields.py` (its expressions are now in `bench/reductions.py`), with nine holders and a gateway on four cores of a shared AMD EPYC that was also compiling. Each cell has three runs, taken in turn, in ms.
 
 | | 256³, loopback | 128³, links of 100 Mbit/s, a round trip of 20 ms |
 |---|---|---|
