@@ -1,0 +1,55 @@
+# Checking the upgrade to 0.4.0
+
+`test_upgrade.py` opens archives of old disks, but its catalog comes from a back-up, and no old node runs. So it cannot show that the changelog's steps work.
+
+## A running cluster of 0.3.0
+
+0.3.0 was built from `0255c1a`, with little optimisation to save time. Each run had eight holders in four groups, two gateways, 884 blocks in four datasets and eleven timesteps,
+a half-loaded and a deleted dataset, three tokens, a revoked one, and a drained holder. Two clients read blocks, drew frames and tried the revoked token throughout.
+
+| way | kills | runs | longest time without a good read |
+|---|---|---|---|
+| `dlvr down`, `dlvr up` | A node of each role, after the start | 1 | not kept |
+| The same | Every process, 0.02 to 1.5 s into the first start | 5 | 2.2 to 3.6 s |
+| `keys renew`, and `install` on eight machines in a random order, 3 s apart | Two machines' nodes, just after their install | 1 | 10 s |
+| A new site, likewise | The same | 1 | 22 s |
+
+The machines were network namespaces, each with its own Debian and the real packages. A script stood in for systemd, so the unit's sandbox was not tried.
+
+No answer was wrong. Afterwards every block was the same bit for bit, as were the descriptions and the tokens, the drain had become final, and a full-detail frame of 0.3.0 came out with the same pixels.
+Levels 1 to 3, reductions, figures, `derive` and appends worked on the old data. A site has an outage, since the releases share no protocol. The changelog had not said so.
+
+On a minimal Debian 12, the package ran a cluster as an ordinary user, and the wheel and an install from a git URL loaded and drew on it. Their dependencies came from Debian, not from pip.
+
+## Programs of 0.3.0
+
+No command, option, endpoint, config key or Python name is gone. For behaviour, 0.3.0's own tests of loading, Python, the command and the API ran against 0.4.0: 482 passed and 89 failed.
+Judged by their messages, those had expected a refusal or a bug that is gone, used internals or a message's words, or met a change that the changelog lists. One kind was silent and not listed:
+after xarray's `astype` or `where`, the unwritten integers of a NetCDF file load as values. 0.3.0 found their file through the coordinates.
+
+| cure | verdict |
+|---|---|
+| Trace arrays back to their files again | That is the mechanism that [was deleted](refusing-what-is-ambiguous.md). |
+| Refuse any computed array that holds -32767 or another default fill | A large ordinary field holds one by chance, and packed fills are still missed. |
+| **Say so, and point to `open_volume`** | Chosen. The array has those values in xarray too. |
+
+## The size of access, recovery and the loaders
+
+The aim was 1,500 lines fewer than in 0.3.0. It is missed. Lines without tests:
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| `gateway/access` | 3,301 | 2,217 |
+| `gateway/recovery` | 1,482 | 1,539 |
+| `tools/formats` | 1,583 | 506 |
+| Python's loading | 3,535 | 4,604 |
+| Their parts in other folders: `token_hash`, `catalog_terms`, `recovering` | 0 | 195 |
+| all | 9,901 | 9,061 |
+
+Of Python's growth, 585 lines are new features: joined parts and spherical grids. Reading the rest showed no dead code, and these candidates:
+
+| candidate | lines, about | why it stays |
+|---|---|---|
+| Send `.npy` and raw files through Python too. The checks of files' names exist in both languages. | 200 | They load with no Python today, and are checked on all cores. |
+| Guess no description for blocks of 0.2.0 | 25 | It is the only way back for them after a lost catalog. |
+| Drop the roll call of gateways' sessions | 170 | A dead gateway would block revocations once its witnesses had left. |
