@@ -8,6 +8,7 @@ namespace {
 
 // A step is at most a voxel long, so both its samples lie in a box of this many cells a side.
 constexpr int kCellsPerStep = 2;
+constexpr size_t kMostSteepBoxes = 256;
 
 IndexBox with_border(IndexBox box) {
   for (int axis = 0; axis < 3; ++axis) box.low[axis] -= kBorder, box.high[axis] += kBorder;
@@ -25,6 +26,14 @@ ValueRange range_of(const Brick& brick, const IndexBox& cells) {
     }
   }
   return range;
+}
+
+IndexBox voxels_of(const Brick& brick, IndexBox cells) {
+  for (int axis = 0; axis < 3; ++axis) {
+    cells.low[axis] = brick.voxels.box.low[axis] + (cells.low[axis] << brick.cell_shift);
+    cells.high[axis] = brick.voxels.box.low[axis] + (cells.high[axis] << brick.cell_shift) + 1;
+  }
+  return cells;
 }
 
 // Whether no two neighbours in some cells differ by more than a step can bear.
@@ -50,29 +59,36 @@ bool is_smooth(const Brick& brick, const IndexBox& cells, const Sensitivity& val
 }
 
 // Values that lie far apart do no harm to each other, so a box that fails is tried in halves, and at last by voxels.
-bool allows_cells(const Brick& brick, const IndexBox& cells, const Optics& optics, const Rounding& rounding) {
+bool allows_cells(const Brick& brick, const IndexBox& cells, const Optics& optics, const Rounding& rounding,
+                  std::vector<IndexBox>* steep) {
   const ValueRange range = range_of(brick, cells);
   const Sensitivity values = optics.sensitivities.over(range.low, range.high);
   const double most_change = rounding.most_change(values);
   if (values.opacity == 0 || values.change_between(range.low, range.high) <= most_change) return true;
   if (most_change < 0) return false;
   const int axis = std::ranges::max({2, 1, 0}, {}, [&](int n) { return cells.size(n); });
-  if (cells.size(axis) <= kCellsPerStep) return is_smooth(brick, cells, values, most_change);
+  if (cells.size(axis) <= kCellsPerStep) {
+    if (is_smooth(brick, cells, values, most_change)) return true;
+    if (steep) steep->push_back(voxels_of(brick, cells));
+    return steep && steep->size() <= kMostSteepBoxes;
+  }
   IndexBox lower = cells, upper = cells;
   upper.low[axis] = cells.low[axis] + cells.size(axis) / 2;
   lower.high[axis] = upper.low[axis] + kCellsPerStep - 1;
-  return allows_cells(brick, lower, optics, rounding) && allows_cells(brick, upper, optics, rounding);
+  return allows_cells(brick, lower, optics, rounding, steep) && allows_cells(brick, upper, optics, rounding, steep);
 }
 
 }  // namespace
 
 Precision precision_for(const Brick& brick, const IndexBox& voxels, const Optics& optics, const Sensitivity& whole,
-                        const Rounding& rounding) {
+                        const Rounding& rounding, std::vector<IndexBox>* steep) {
   // No data drops a step whole, so however near a sample is to its edge, the side that it falls on shows.
   const bool edges_show = rounding.shows_edges && brick.has_no_data_in(with_border(voxels));
   if (edges_show && rounding.crowds_planes) return Precision::doubles;
+  // Values that floats cannot draw at all could spoil the other rays of a beam.
+  if (rounding.most_change(whole) < 0) steep = nullptr;
   const bool values_fit = whole.change_between(brick.range.low, brick.range.high) <= rounding.most_change(whole) ||
-                          allows_cells(brick, brick.cells_around(voxels), optics, rounding);
+                          allows_cells(brick, brick.cells_around(voxels), optics, rounding, steep);
   if (!values_fit) return Precision::doubles;
   return edges_show ? Precision::checked : Precision::floats;
 }

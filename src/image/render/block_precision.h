@@ -6,8 +6,9 @@
 namespace dlvr {
 
 // The cheapest that draws some of a brick's voxels within the margin. `whole` is the sensitivity of all the
-// brick's values.
+// brick's values. If only a few small boxes of voxels are too steep for floats, and `steep` is given, they are put
+// there and do not count.
 Precision precision_for(const Brick& brick, const IndexBox& voxels, const Optics& optics, const Sensitivity& whole,
-                        const Rounding& rounding);
+                        const Rounding& rounding, std::vector<IndexBox>* steep = nullptr);
 
 }  // namespace dlvr

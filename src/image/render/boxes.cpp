@@ -83,18 +83,38 @@ BoxFinder::Verdict BoxFinder::judge(const Paint& paint, const Index3& block) con
   const Brick& brick = paint.brick;
   const IndexBox own = covered_voxels(geometry_, IndexBox::of(block), brick);
   if (std::min({own.size(0), own.size(1), own.size(2)}) <= 0) return {.is_known = true};
-  return {true, !paint.occupancy.has_clear_cells || paint.occupancy.tints(brick.cells_around(own)),
-          precision_of(paint, block, own)};
+  std::vector<IndexBox> steep;
+  const Precision precision = precision_of(paint, block, own, steep);
+  const bool has_steep = precision != Precision::doubles && !steep.empty();
+  if (has_steep) keep_steep(paint, block, steep);
+  return {true, !paint.occupancy.has_clear_cells || paint.occupancy.tints(brick.cells_around(own)), has_steep,
+          precision};
+}
+
+// Samples lie between the voxels' centres, so the voxels' faces leave room for rounding.
+void BoxFinder::keep_steep(const Paint& paint, const Index3& block, std::span<const IndexBox> steep) const {
+  const int voxel_size = 1 << paint.brick.voxels.level;
+  std::vector<Box> on_stage;
+  for (const IndexBox& voxels : steep) {
+    Box& box = on_stage.emplace_back();
+    for (int axis = 0; axis < 3; ++axis) {
+      box.min[axis] = voxels.low[axis] * voxel_size - corner_[axis];
+      box.max[axis] = voxels.high[axis] * voxel_size - corner_[axis];
+    }
+  }
+  const std::scoped_lock lock(steep_mutex_);
+  steep_.try_emplace({&paint, block}, std::move(on_stage));
 }
 
 const Brick* BoxFinder::colour_brick_of(const Index3& block) const {
   return scene_.colours.empty() ? nullptr : scene_.colours[scene_.blocks.offset(block)].get();
 }
 
-Precision BoxFinder::precision_of(const Paint& paint, const Index3& block, const IndexBox& own) const {
+Precision BoxFinder::precision_of(const Paint& paint, const Index3& block, const IndexBox& own,
+                                  std::vector<IndexBox>& steep) const {
   if (has_surfaces_) return Precision::floats;  // Their marcher takes any box, in doubles.
   const Rounding rounding = rule_.at(rule_.leeway_in(block), paint.brick.voxels.level, paint.span);
-  const Precision precision = precision_for(paint.brick, own, optics_, paint.sensitivity, rounding);
+  const Precision precision = precision_for(paint.brick, own, optics_, paint.sensitivity, rounding, &steep);
   if (!colouring_) return precision;
   const Brick* colours = colour_brick_of(block);
   const IndexBox coloured = colours ? covered_voxels(geometry_, IndexBox::of(block), *colours) : IndexBox{};
@@ -132,7 +152,12 @@ void BoxFinder::divide(std::span<Block> blocks, int stripe_index, std::vector<Bo
     BoxToDraw drawn = describe(box, *paint, stripe_index);
     drawn.colouring = colouring_.get();
     for (const Block& block : blocks) {
-      drawn.precision = std::max(drawn.precision, verdict_on(*paint, block.at).precision);
+      const Verdict verdict = verdict_on(*paint, block.at);
+      drawn.precision = std::max(drawn.precision, verdict.precision);
+      if (verdict.has_steep) {
+        const std::scoped_lock lock(steep_mutex_);
+        drawn.steep = steep_.at({paint, block.at});
+      }
       if (block.paint) drawn.colour_brick = colour_brick_of(block.at);
     }
     if (drawn.columns.first != drawn.columns.end) boxes.push_back(drawn);
@@ -163,7 +188,7 @@ bool BoxFinder::draws_as_one(std::span<const Block> blocks, const IndexBox& box,
   const Precision most = stage_.orthographic ? Precision::checked : Precision::floats;
   return std::ranges::none_of(blocks, [&](const Block& block) {
     const Verdict verdict = verdict_on(paint, block.at);
-    return verdict.precision > most || (!block.paint && verdict.is_tinted);
+    return verdict.precision > most || verdict.has_steep || (!block.paint && verdict.is_tinted);
   });
 }
 

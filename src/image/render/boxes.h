@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <map>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -33,7 +34,7 @@ class BoxFinder {
 
   // What a brick adds in one block. One that is clear may need doubles too: then the kernel's rounding could tint it.
   struct Verdict {
-    bool is_known : 1 = false, is_tinted : 1 = false;
+    bool is_known : 1 = false, is_tinted : 1 = false, has_steep : 1 = false;
     Precision precision = Precision::floats;
   };
 
@@ -44,7 +45,9 @@ class BoxFinder {
 
   const Paint* paint_of(const Index3& block) const;
   const Brick* colour_brick_of(const Index3& block) const;
-  Precision precision_of(const Paint& paint, const Index3& block, const IndexBox& own) const;
+  Precision precision_of(const Paint& paint, const Index3& block, const IndexBox& own,
+                         std::vector<IndexBox>& steep) const;
+  void keep_steep(const Paint& paint, const Index3& block, std::span<const IndexBox> steep) const;
   Verdict judge(const Paint& paint, const Index3& block) const;
   // Remembers it, if this is the block's own brick.
   Verdict verdict_on(const Paint& paint, const Index3& block) const;
@@ -63,6 +66,8 @@ class BoxFinder {
   Index3 corner_;  // The scene's first voxel.
   std::map<const Brick*, Paint> paints_;
   mutable std::vector<std::atomic<Verdict>> known_;  // For each block.
+  mutable std::mutex steep_mutex_;
+  mutable std::map<std::pair<const Paint*, Index3>, std::vector<Box>> steep_;
 };
 
 }  // namespace dlvr

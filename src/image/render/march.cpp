@@ -227,6 +227,18 @@ int cut_rays(const Stage& stage, const Stripe& stripe, int part, Rays& rays) {
   return parts;
 }
 
+void list_steep_rays(const Stage& stage, const BoxToDraw& box, const Stripe& stripe, std::vector<int>& pixels) {
+  constexpr int kPerColumn = kQuadsPerColumn * kQuadPixels;
+  std::vector<Columns> spans;
+  for (const Box& steep : box.steep) spans.push_back(stage.columns_of(steep, stripe.index));
+  std::ranges::sort(spans, {}, &Columns::first);
+  pixels.clear();
+  for (int n = 0; const Columns& span : spans) {
+    n = std::max(n, (span.first - stripe.first_column) * kPerColumn);
+    while (n < (span.end - stripe.first_column) * kPerColumn) pixels.push_back(n++);
+  }
+}
+
 Work paint_boxes(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
                  const std::atomic<bool>& cancelled, ExactMarcher& exact, Scratch& scratch, Stripe& stripe) {
   Work work;
@@ -236,13 +248,13 @@ Work paint_boxes(const Stage& stage, const Optics& optics, std::span<const BoxTo
       work += exact.paint(box);
       continue;
     }
-    if (box.precision == Precision::checked) {
+    list_steep_rays(stage, box, stripe, scratch.doubtful);
+    if (box.precision == Precision::checked || !scratch.doubtful.empty()) {
       const auto at = [&](int column) {
         return stripe.quads.begin() + (column - stripe.first_column) * kQuadsPerColumn;
       };
       scratch.before.assign(at(box.columns.first), at(box.columns.end));
     }
-    scratch.doubtful.clear();
     work += paint_box(beam_packets(box), stage, optics, box, cancelled, scratch, stripe);
     if (!scratch.doubtful.empty()) work += exact.repaint(box, scratch.before, scratch.doubtful);
   }

@@ -34,6 +34,7 @@ struct BoxToDraw {
   float widest_beam_pixels;
   float slip;  // How far a sample can be from its place, in voxels of the brick.
   Precision precision = Precision::floats;
+  std::span<const Box> steep;  // On the stage. The rays that pass these take doubles.
   // Set if colours come from a second field. Its brick is null where it has no data, which takes doubles.
   const Colouring* colouring = nullptr;
   const Brick* colour_brick = nullptr;
