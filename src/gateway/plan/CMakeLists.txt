@@ -1,1 +1,1 @@
-dlvr_folder(plan USES protocol score)
+dlvr_folder(plan USES protocol score  spdlog::spdlog)

@@ -21,6 +21,11 @@ constexpr double kLeastKeptShare = 0.08, kRecoverySeconds = 30;
 constexpr int kLastingSpells = 3;
 constexpr double kLeastBytesPerS = 5e6 / 8, kDeepRecoverySeconds = 5;
 
+// A machine can take in less from hundreds of holders than from a probe's few. A short burst shows that, if it has to
+// queue at no less than this share of the peak. It is no passing state, so the figure grows back slowly.
+constexpr Duration kBurst = 150ms, kShortDelay = 50ms;
+constexpr double kLeastSustainedShare = 0.3, kDelayedOfBurst = 0.6, kSustainedRecoverySeconds = 600;
+
 constexpr size_t kMostWaits = 8;
 constexpr Duration kWaitLasts = 1s;
 
@@ -69,20 +74,35 @@ void LinkModel::note_bytes(size_t bytes, Time now) {
   heard_ = now;
 }
 
+void LinkModel::Spell::add(HolderId holder, size_t more_bytes, bool is_delayed) {
+  bytes += more_bytes;
+  ++answers;
+  delayed += is_delayed;
+  if (is_delayed) delayed_holders.insert(holder);
+}
+
+bool LinkModel::Spell::is_choked(double share_delayed) const {
+  return delayed > share_delayed * answers && delayed_holders.size() >= kManyHolders;
+}
+
 void LinkModel::note_answer(HolderId holder, size_t bytes, Duration delay, Time now) {
-  if (now - std::exchange(answered_, now) > kLongDelay) spell_ = {now};
+  if (now - std::exchange(answered_, now) > kLongDelay) spell_ = burst_ = {now};
   if (now - spell_.start >= kSpell) learn_from(std::exchange(spell_, {now}), now);
-  spell_.bytes += bytes;
-  ++spell_.answers;
-  if (delay <= kLongDelay) return;
-  ++spell_.delayed;
-  spell_.delayed_holders.insert(holder);
+  if (now - burst_.start >= kBurst) learn_from_burst(std::exchange(burst_, {now}), now);
+  spell_.add(holder, bytes, delay > kLongDelay);
+  burst_.add(holder, bytes, delay > kShortDelay);
+}
+
+void LinkModel::learn_from_burst(const Spell& burst, Time end) {
+  const double share = burst.carried(end) / peak();
+  if (burst.is_choked(kDelayedOfBurst) && share >= kLeastSustainedShare)
+    sustained_share_ = std::min(sustained_share_, share);
 }
 
 // The link carries at least what came. If most of that had to queue, it carries no more.
 void LinkModel::learn_from(const Spell& spell, Time end) {
-  const double carried = kTrustedShare * spell.bytes / to_seconds(end - spell.start);
-  const bool was_choked = spell.delayed > kTrustedShare * spell.answers && spell.delayed_holders.size() >= kManyHolders;
+  const double carried = spell.carried(end);
+  const bool was_choked = spell.is_choked(kTrustedShare);
   peak_ = std::max(peak_, carried);
   choked_spells_ = was_choked ? choked_spells_ + 1 : 0;
   if (was_choked) choked_ = end;
@@ -95,6 +115,7 @@ void LinkModel::learn_from(const Spell& spell, Time end) {
 void LinkModel::recover(Duration elapsed) {
   const double recovery_s = kept_share_ < kLeastKeptShare ? kDeepRecoverySeconds : kRecoverySeconds;
   kept_share_ = std::min(kept_share_ * std::exp(to_seconds(elapsed) / recovery_s), 1.0);
+  sustained_share_ = std::min(sustained_share_ * std::exp(to_seconds(elapsed) / kSustainedRecoverySeconds), 1.0);
 }
 
 Duration TransitMeter::delay_of(Duration stamp, Time now) {

@@ -16,7 +16,7 @@ class LinkModel {
   static constexpr double kTrustedShare = 0.8;
 
   // What frames may count on: the peak, or less while the link has lately choked.
-  double bytes_per_s() const { return kept_share_ * peak(); }
+  double bytes_per_s() const { return std::min(kept_share_, sustained_share_) * peak(); }
   double peak() const { return std::min(peak_, most_); }
   void set_peak(double bytes_per_s) { peak_ = bytes_per_s; }
   void limit_to(double bytes_per_s) { most_ = bytes_per_s; }
@@ -48,6 +48,10 @@ class LinkModel {
  private:
   // A spell of answers without a pause.
   struct Spell {
+    void add(HolderId holder, size_t more_bytes, bool is_delayed);
+    bool is_choked(double share_delayed) const;
+    double carried(Time end) const { return kTrustedShare * bytes / to_seconds(end - start); }
+
     Time start;
     double bytes = 0;
     int answers = 0, delayed = 0;
@@ -62,13 +66,14 @@ class LinkModel {
 
   double recent_bytes_per_s(Time now) const;
   void learn_from(const Spell& spell, Time end);
+  void learn_from_burst(const Spell& burst, Time end);
 
-  double peak_ = 50e6, most_ = HUGE_VAL, kept_share_ = 1, recent_bytes_per_s_ = 0;
+  double peak_ = 50e6, most_ = HUGE_VAL, kept_share_ = 1, sustained_share_ = 1, recent_bytes_per_s_ = 0;
   std::array<double, kPriorities> expected_{};
   Time heard_, answered_, choked_, filler_until_;
   int choked_spells_ = 0;    // In a row.
   std::vector<Wait> waits_;  // The latest of a few holders, the oldest first.
-  Spell spell_;
+  Spell spell_, burst_;
 };
 
 // How long one holder's answers wait on their way, from stamps of a clock that need not agree with this one.

@@ -49,6 +49,18 @@ TEST_F(Link, BytesThatNobodyExpectsHoldUpASketchToo) {
   EXPECT_NEAR(link.queue_s(now), 0.7, 0.01);
 }
 
+TEST_F(Link, AShortBurstThatQueuesBelowThePeakIsRememberedForMinutes) {
+  receive(0.1 * kPeak, 300ms, 200, 70ms);
+  EXPECT_EQ(link.bytes_per_s(), kPeak);
+  receive(0.6 * kPeak, 200ms, 200, 70ms);
+  EXPECT_NEAR(link.bytes_per_s(), 0.48 * kPeak, 0.01 * kPeak);
+  receive(0.55 * kPeak, 1s, 200, 0ms);
+  link.recover(1min);
+  EXPECT_LT(link.bytes_per_s(), 0.55 * kPeak);
+  link.recover(10min);
+  EXPECT_EQ(link.bytes_per_s(), kPeak);
+}
+
 TEST_F(Link, OneHoldersOwnDelayIsNoQueue) {
   link.expect(Priority::patient, 60 * kPeak);
   receive(0.9 * kPeak, 400ms, 5, 0ms);

@@ -1,5 +1,7 @@
 #include "gateway/plan/planner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -137,6 +139,12 @@ std::optional<PassPlan> Planner::plan_better(double error, const Tariff& tariff,
     PassPlan plan = this->plan(choice.cuts, pass);
     plan.trials = trial;
     const std::optional<Rank> late = first_too_late(plan, pass);
+    spdlog::debug(
+        "trial {}: grid {}, cuts {} of {} for an error of {:.1f}, taking {:.3f} s and not {:.3f}, at prices {:.0f}; {} "
+        "risky, late from {}",
+        trial, grid, fmt::join(choice.cuts.ends, " "), ranked_view_.ranking().size(), choice.error,
+        fmt::join(plan.demand, " "), fmt::join(choice.demand, " "), fmt::join(tariff.price, " "),
+        std::ranges::count_if(plan.assignments, &Assignment::risky), late ? int64_t{*late} : -1);
     if (late) {
       // A lower cut also lightens the pieces before it, so the first trials go only half of the way.
       const Level level = std::min<Level>(choice.cuts.level(*late), kCoarsest - 1);
