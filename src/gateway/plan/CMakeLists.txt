@@ -1,1 +1,1 @@
-dlvr_folder(plan USES protocol score  spdlog::spdlog)
+dlvr_folder(plan USES protocol score LINKS spdlog::spdlog)
