@@ -76,6 +76,15 @@ TEST_P(PrecisionTest, ALogFunctionOfManyDecadesMayHaveAThinShell) {
   }
 }
 
+TEST_P(PrecisionTest, OnlyTheRaysNearALonePeakTakeDoubles) {
+  const WholeVolume peak({kCube.shape, 32},
+                         [](const Index3& at) { return at == Index3{16, 16, 16} ? 1e9 : 2 + wave(at); });
+  const View view{96, 96, kOblique, {Scale::linear, 30, {{1, kRed, 0}, {2, kGreen, 1}, {3, kBlue, 1.5}}}};
+  EXPECT_GT(share_in_doubles(peak, view, 0), 0);
+  EXPECT_LT(share_in_doubles(peak, view, 0), 0.5);
+  EXPECT_LT(worst(peak, view), 0.3);
+}
+
 TEST_P(PrecisionTest, LabelsKeepTheirColoursAtHardEdges) {
   const WholeVolume labels(kCube, [](const Index3& at) { return 1 + at[0] / 11; });
   constexpr double kEdge = 1e-9;
