@@ -315,17 +315,19 @@ void DrawQueue::finish_turn(Turn turn, Time now) {
   const double speed_before = speed();
   const double effort = turn.effort();
   double decoded_bytes = 0;
+  bool knows_bytes = true;
   for (Slice& slice : turn.slices) {
     const auto entry = std::ranges::find(entries_, slice.job, &Entry::job);
     if (entry == entries_.end()) {
       totals_.cancelled += slice.effort;
+      knows_bytes = false;
       continue;
     }
     if (begins_its_task(slice)) decoded_bytes += kDecodedBytesPerTask + entry->decoded_bytes;
     record(entry, slice);
   }
   meter_.drew(effort, turn.draw_seconds / threads_);
-  fetcher_.decoded(decoded_bytes, turn.decode_seconds * speed());
+  if (knows_bytes) fetcher_.decoded(decoded_bytes, turn.decode_seconds * speed());
   if (speed() < 0.7 * speed_before) decline_late(now);
 }
 

@@ -276,5 +276,17 @@ TEST_F(ReadingTest, PrefetchesComeAfterTasksAndFillAtMostAboutHalfOfTheBrickCach
   EXPECT_NEAR(brick_cache.used_bytes(), brick_cache.limit_bytes() / 2.0, kBrickBytes);
 }
 
+TEST_F(ReadingTest, ATaskThatIsCancelledAsItIsDecodedDoesNotMakeDecodingSeemSlow) {
+  add(1, 1);
+  read_all();
+  const auto decoding_cost = [&] { return queue.load().reads.warm[read_class(0, 0)].effort; };
+  const float before = decoding_cost();
+  Turn turn = queue.start_turn();
+  turn.decode_seconds = 0.2;
+  queue.cancel_all(requester);
+  queue.finish_turn(std::move(turn), now);
+  EXPECT_EQ(decoding_cost(), before);
+}
+
 }  // namespace
 }  // namespace dlvr
