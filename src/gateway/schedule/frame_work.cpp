@@ -197,7 +197,8 @@ void FrameWork::tick(Time now) {
     spdlog::debug("gave up a pass: {}", finer_->summary(now));
     too_much_ = planner_.plan(finer_->plan().cuts, terms_for(Priority::normal, now)).demand;
     finer_.reset();
-    refine_at_ = now;
+    // Holders that have slowed down so much would spend the sketch's time on the orders alone.
+    if (kept_ || !sketch_) refine_at_ = now;
   }
   for (auto* pass : {&sketch_, &finer_}) {
     if (*pass) (*pass)->tick(now);
