@@ -61,12 +61,16 @@ class SurfaceMarcher::Tracer {
     const RaySpan inside = ray.span_in(sampler_.bounds());
     if (inside.empty()) return;
     for (const RaySpan& kept : ray.spans) {
-      const RaySpan span{std::max(inside.from, kept.from), std::min({inside.to, kept.to, kLatest})};
-      if (span.empty()) continue;
+      RaySpan span{std::max(inside.from, kept.from), std::min({inside.to, kept.to, kLatest})};
+      // A sliver between a face and the next block is dropped, and that block draws the face.
+      const auto is_at_face = [&](double time) { return time - kept.from <= RayCutter::kSliver; };
+      if (span.empty() || is_at_face(span.to)) continue;
       ++work_.crossings;
       work_.effort += kEffortPerSurfaceCrossing;
-      if (kept.entered_by && span.from - kept.from <= RayCutter::kSliver && span.to - kept.from > RayCutter::kSliver)
+      if (kept.entered_by && is_at_face(span.from)) {
+        for (double cut = span.from; is_at_face(cut); cut = sampler_.next_cut(ray, cut, span.to)) span.from = cut;
         add_face(ray, span.from, *kept.entered_by, light);
+      }
       search(ray, span, light);
     }
   }
