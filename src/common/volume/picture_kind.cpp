@@ -9,7 +9,12 @@ Box drawn_box(const Geometry& geometry, const View& view) {
 
 Cut outline_of(const Geometry& geometry, const View& view) {
   Cut outline = view.cut;
-  std::ranges::copy(faces_of(drawn_box(geometry, view)), std::back_inserter(outline.planes));
+  const Box drawn = drawn_box(geometry, view);
+  std::ranges::copy(faces_of(drawn), std::back_inserter(outline.planes));
+  // A box does not own its high faces, but must leave no skin on those of the volume.
+  for (int axis = 0; outline.box && axis < 3; ++axis) {
+    if (outline.box->max[axis] >= drawn.max[axis]) outline.box->max[axis] = HUGE_VAL;
+  }
   return outline;
 }
 

@@ -65,6 +65,21 @@ TEST_P(FiguresTest, DrawsACutSolidInGlass) {
   expect_right_all_round();
 }
 
+TEST_P(FiguresTest, ABoxOwnsItsLowFacesAndLeavesNoSkinOnTheVolume) {
+  view_ = {1, 1, {}, {Scale::linear, 60, {{0, {1, 1, 1}, 1}}}};
+  const auto transmittance = [&](double low, double high, double y) {
+    view_.cut.box = Box{{{0, low, 0}}, {{60, high, 50}}};
+    view_.camera = {{{-9, y, 20}}, {{0, y, 20}}, {{0, 0, 1}}, Lens::perspective, 30};
+    const std::vector<Level> levels = uniform_levels(kGeometry, 0);
+    const double drawn = draw_picture(nova_, view_, levels, 2)[0].transmittance;
+    EXPECT_NEAR(Reference(nova_, view_).trace(levels, 0, 0).transmittance, drawn, 1e-3);
+    return drawn;
+  };
+  EXPECT_EQ(transmittance(20, 40, 20), 1);
+  EXPECT_NEAR(transmittance(20, 40, 40), std::exp(-1), 1e-3);
+  EXPECT_EQ(transmittance(20, 64, 64 - 1e-11), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Targets, FiguresTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
                          [](const auto& target) { return hwy::TargetName(target.param); });
 

@@ -34,10 +34,13 @@ struct Stretch {
     if (speed > 0 && meeting.t < leave.t) leave = meeting;
   }
 
-  void keep_inside(const Box& box, bool owns_high_faces) {
-    for (const Vec3& axis : {Vec3{{1, 0, 0}}, Vec3{{0, 1, 0}}, Vec3{{0, 0, 1}}}) {
-      keep_behind({box.min, -1 * axis});
-      keep_behind({box.max, axis}, owns_high_faces);
+  // A ray in a high face of `drawn` is left to the crossings. So a box that reaches that face leaves no skin on it.
+  void keep_inside(const Box& box, const Box& drawn) {
+    for (int axis = 0; axis < 3; ++axis) {
+      Vec3 normal{};
+      normal[axis] = 1;
+      keep_behind({box.min, -1 * normal});
+      keep_behind({box.max, normal}, box.max[axis] >= drawn.max[axis]);
     }
   }
 
@@ -59,10 +62,10 @@ Vec3 to_lamp(const View& view) {
 std::vector<Crossing> Reference::after_cut(const Ray& ray, const std::vector<Crossing>& whole) const {
   Stretch drawn{ray.start, ray.direction, geometry().spacing};
   for (const CutPlane& plane : view_.cut.planes) drawn.keep_behind(plane);
-  drawn.keep_inside(drawn_, true);  // A ray that this does not own has no crossings.
+  drawn.keep_inside(drawn_, drawn_);
   std::vector<Stretch> kept{drawn};
   if (Stretch gap = drawn; view_.cut.box) {
-    gap.keep_inside(*view_.cut.box, false);
+    gap.keep_inside(*view_.cut.box, drawn_);
     if (gap.counts()) {
       kept[0].leave = gap.enter;
       kept.emplace_back(drawn).enter = gap.leave;
