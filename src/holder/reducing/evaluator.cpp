@@ -40,28 +40,46 @@ HWY_INLINE double polynomial(double x, auto factor) {
 
 constexpr double factorial(int n) { return n > 1 ? n * factorial(n - 1) : 1; }
 
-// The C library's logarithm and exponential, and Highway's, round by whether the processor can fuse a multiply and add.
-HWY_INLINE double logarithm(double x) {
-  const bool is_tiny = x < DBL_MIN;
-  const auto bits = std::bit_cast<uint64_t>(is_tiny ? x * 0x1p54 : x);
-  constexpr auto kOne = std::bit_cast<uint64_t>(1.0), kLeast = std::bit_cast<uint64_t>(std::numbers::sqrt2 / 2);
-  const uint64_t exponent = (bits + (kOne - kLeast)) >> 52;
-  const auto near_one = std::bit_cast<double>(bits - (exponent << 52) + kOne);
-  const double twos = std::bit_cast<double>(std::bit_cast<uint64_t>(kShifter) + exponent) -
-                      (is_tiny ? kShifter + 1077 : kShifter + 1023);
-  const double ratio = (near_one - 1) / (near_one + 1), square = ratio * ratio;
-  const double series = 2 + square * polynomial<10>(square, [](int n) { return 2.0 / (2 * n + 3); });
-  const double usual = twos * std::numbers::ln2 + ratio * series;
-  return x > 0 ? (x < HUGE_VAL ? usual : x) : (x == 0 ? -HUGE_VAL : double{NAN});
+template <class Value>
+HWY_INLINE void set(Run& run, Value value) {
+#pragma GCC ivdep
+  for (int n = 0; n < kRun; ++n) run[n] = value(n);
 }
 
-HWY_INLINE double exponential(double x) {
+// The C library's logarithm and exponential, and Highway's, round by whether the processor can fuse a multiply and add.
+// These take several short loops, whose turns the processor can overlap.
+void take_logarithm(Run& run, double factor = 1) {
+  constexpr auto kOne = std::bit_cast<uint64_t>(1.0), kLeast = std::bit_cast<uint64_t>(std::numbers::sqrt2 / 2);
+  Run ratios;
+  set(run, [&](int n) HWY_ATTR {
+    const double x = run[n];
+    const bool is_tiny = x < DBL_MIN;
+    const auto bits = std::bit_cast<uint64_t>(is_tiny ? x * 0x1p54 : x);
+    const uint64_t exponent = (bits + (kOne - kLeast)) >> 52;
+    const auto near_one = std::bit_cast<double>(bits - (exponent << 52) + kOne);
+    const double twos = std::bit_cast<double>(std::bit_cast<uint64_t>(kShifter) + exponent) -
+                        (is_tiny ? kShifter + 1077 : kShifter + 1023);
+    ratios[n] = (near_one - 1) / (near_one + 1);
+    return x > 0 ? (x < HUGE_VAL ? twos : x) : (x == 0 ? -HUGE_VAL : double{NAN});
+  });
+  set(run, [&](int n) HWY_ATTR {
+    const double square = ratios[n] * ratios[n];
+    const double series = 2 + square * polynomial<10>(square, [](int term) { return 2.0 / (2 * term + 3); });
+    return (run[n] * std::numbers::ln2 + ratios[n] * series) * factor;
+  });
+}
+
+void take_exponential(Run& run) {
   constexpr double kLn2High = 0x1.62e42feep-1, kLn2Low = 0x1.a39ef35793c76p-33;
-  const double shifted = x * std::numbers::log2e + kShifter, twos = shifted - kShifter;
-  const double rest = (x - twos * kLn2High) - twos * kLn2Low;
-  const double series = 1 + rest * polynomial<13>(rest, [](int n) { return 1 / factorial(n + 1); });
-  const double usual = series * std::bit_cast<double>((std::bit_cast<uint64_t>(shifted) + 1023) << 52);
-  return x < -708 ? 0 : x > 709 ? HUGE_VAL : usual;
+  Run rests;
+  set(run, [&](int n) HWY_ATTR {
+    const double x = run[n], shifted = x * std::numbers::log2e + kShifter, twos = shifted - kShifter;
+    rests[n] = std::abs(x) > 709 ? 0 : (x - twos * kLn2High) - twos * kLn2Low;
+    return x < -708 ? 0 : x > 709 ? HUGE_VAL : std::bit_cast<double>((std::bit_cast<uint64_t>(shifted) + 1023) << 52);
+  });
+  set(run, [&](int n) HWY_ATTR {
+    return run[n] * (1 + rests[n] * polynomial<13>(rests[n], [](int term) { return 1 / factorial(term + 1); }));
+  });
 }
 
 // What a power's magnitude is multiplied by.
@@ -69,12 +87,6 @@ HWY_INLINE double sign_of_power(double base, double power) {
   const double parity = power - 2 * std::floor(power / 2);
   const double of_negative = parity == 0 ? 1 : parity == 1 ? -1 : double{NAN};
   return base < 0 ? of_negative : 1;
-}
-
-template <class Value>
-HWY_INLINE void set(Run& run, Value value) {
-#pragma GCC ivdep
-  for (int n = 0; n < kRun; ++n) run[n] = value(n);
 }
 
 void raise(Run& a, int power) {
@@ -88,10 +100,11 @@ void raise(Run& a, int power) {
 }
 
 void raise(Run& a, const Run& b) {
-  Run magnitude{};
-  set(magnitude, [&](int n) HWY_ATTR { return logarithm(std::abs(a[n])); });
+  Run magnitude;
+  set(magnitude, [&](int n) HWY_ATTR { return std::abs(a[n]); });
+  take_logarithm(magnitude);
   set(magnitude, [&](int n) HWY_ATTR { return b[n] == 0 ? 0 : b[n] * magnitude[n]; });
-  set(magnitude, [&](int n) HWY_ATTR { return exponential(magnitude[n]); });
+  take_exponential(magnitude);
   set(a, [&](int n) HWY_ATTR { return magnitude[n] * sign_of_power(a[n], b[n]); });
 }
 
@@ -103,9 +116,9 @@ void operate(const Formula::Step& step, Run& a, const Run& b, const Run& c) {
     case Formula::NEGATE:      return set(a, [&](int n) HWY_ATTR { return -a[n]; });
     case Formula::ABS:         return set(a, [&](int n) HWY_ATTR { return std::abs(a[n]); });
     case Formula::SQRT:        return set(a, [&](int n) HWY_ATTR { return std::sqrt(a[n]); });
-    case Formula::EXP:         return set(a, [&](int n) HWY_ATTR { return exponential(a[n]); });
-    case Formula::LOG:         return set(a, [&](int n) HWY_ATTR { return logarithm(a[n]); });
-    case Formula::LOG10:       return set(a, [&](int n) HWY_ATTR { return logarithm(a[n]) * std::numbers::log10e; });
+    case Formula::EXP:         return take_exponential(a);
+    case Formula::LOG:         return take_logarithm(a);
+    case Formula::LOG10:       return take_logarithm(a, std::numbers::log10e);
     case Formula::WHOLE_POWER: return raise(a, step.index());
     case Formula::ADD:         return set(a, [&](int n) HWY_ATTR { return a[n] + b[n]; });
     case Formula::SUBTRACT:    return set(a, [&](int n) HWY_ATTR { return a[n] - b[n]; });
