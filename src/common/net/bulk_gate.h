@@ -24,8 +24,9 @@ class BulkGate {
   void limit_to(std::optional<double> bytes_per_s) { bytes_per_s_ = bytes_per_s; }
 
   // Whether a record of bulk alone may be written now. If not, ask again after kLookAgain.
-  bool lets_pass(Time now) {
-    if (now < std::max(frames_wait_until_, held_until_) && now < last_passed_ + kLongestPause) return false;
+  bool lets_pass(Time now, bool is_background = false) {
+    const Duration longest_pause = is_background ? kLongestBackgroundPause : kLongestPause;
+    if (now < std::max(frames_wait_until_, held_until_) && now < last_passed_ + longest_pause) return false;
     if (bytes_per_s_ && now < paid_until_) return false;
     last_passed_ = now;
     charge(kRecordBytes, now);
@@ -45,6 +46,8 @@ class BulkGate {
   static constexpr Duration kStalledAfter = std::chrono::milliseconds(30);
   // Bulk keeps about 1 MB/s, so that its calls end in time.
   static constexpr Duration kLongestPause = std::chrono::milliseconds(15);
+  // Copies only have to move. 1 MB/s would be much of a narrow link.
+  static constexpr Duration kLongestBackgroundPause = 10 * kLongestPause;
   static constexpr Duration kLongestHold = std::chrono::seconds(1);
   static constexpr size_t kRecordBytes = 16 << 10;
 

@@ -213,8 +213,9 @@ size_t TlsConnection::fill_record(std::span<std::byte> record) {
   const size_t unsent_bulk = unsent_bulk_bytes(), unsent_background = unsent_bytes(Lane::background);
   const bool only_bulk = !has_frames && unsent_bytes(Lane::control) == 0 && unsent_bulk > 0;
   const Time now = Clock::now();
-  if (only_bulk && unsent_background == unsent_bulk && scavenger_ && !scavenger_->lets_pass(now)) return 0;
-  if (only_bulk && !shared_.bulk_gate.lets_pass(now)) return 0;
+  const bool only_background = only_bulk && unsent_background == unsent_bulk;
+  if (only_background && scavenger_ && !scavenger_->lets_pass(now)) return 0;
+  if (only_bulk && !shared_.bulk_gate.lets_pass(now, only_background)) return 0;
   const size_t bytes = framer_.fill(record);
   if (unsent_bulk_bytes() < unsent_bulk) bulk_sent_ = now;
   if (scavenger_) scavenger_->note_sent(unsent_background - unsent_bytes(Lane::background), now);
