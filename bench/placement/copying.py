@@ -93,13 +93,13 @@ def describe(requests: list[Json], until_s: float) -> str:
     return f"mean {statistics.mean(db):.1f} dB, worst {db[0]:.1f} dB, {refused} of {len(early)} refused or late"
 
 
-def lose_site(has_shared_uplinks: bool, is_idle: bool) -> None:
+def lose_site(has_shared_uplinks: bool, is_idle: bool, shape: int) -> None:
     # Links and processors are both four or five times slower than usual, so that little data takes a while.
     shared, own = ("--holders", 60, "--slowdown", "6:60"), ("--holders", 18, "--slowdown", "6.4:64", "--rtt-ms", 40)
     settings = "--set", "repair_grace_s=3600", "--set", "cluster_edge=1", "--set", "holder.cache_mb=200"
     fleet = shared if has_shared_uplinks else own
     with temporary_cluster(*fleet, "--groups", SITES, "--seed", 1, "--faults", *settings) as cluster:
-        cluster.run("synth", "--dataset", "nova", "--shape", 640, "--block", 64)
+        cluster.run("synth", "--dataset", "nova", "--shape", shape, "--block", 64)
         cluster.down()
         if has_shared_uplinks:
             share_uplinks(cluster)
@@ -127,6 +127,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=["double", "site", "uplinks"], help="uplinks needs root and tc")
     parser.add_argument("--idle", action="store_true", help="draw no frames during the repair")
+    parser.add_argument("--shape", type=int, default=640, help="of the volume that a lost site had a part of")
     parser.add_argument("--in-own-network", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.scenario == "double":
@@ -135,7 +136,7 @@ def main() -> None:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     elif options.scenario == "uplinks":
         os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--in-own-network"])
-    lose_site(options.scenario == "uplinks", options.idle)
+    lose_site(options.scenario == "uplinks", options.idle, options.shape)
 
 
 if __name__ == "__main__":
