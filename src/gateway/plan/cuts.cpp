@@ -57,11 +57,13 @@ class CutOptimizer {
     const auto [pieces, pixels] = mark.added[level];
     const double effort = change([&](Level at) { return rates[grid_][at].effort.factor() * mark.effort[grid_][at]; }) +
                           kEffortPerPixel * ray_share(grid_) * pixels + kEffortPerTask * pieces;
-    const double disk_s = terms_.disks.empty() ? 0 : change([&](Level at) { return terms_.disks[number][at]; });
+    const auto read = [&](double Reading::* part) {
+      return terms_.reads.empty() ? 0 : change([&](Level at) { return terms_.reads[number][at].*part; });
+    };
     const UnitCosts& costs = terms_.costs;
     return {change([&](Level at) { return mark.error_with(grid_, at, terms_.ray_weight); }),
-            {costs.effort * effort, costs.disk * disk_s, costs.byte_sent * expected_bytes(mark, grid_, level, rates),
-             costs.piece * pieces}};
+            {costs.effort * (effort + read(&Reading::effort)), costs.disk * read(&Reading::disk_s),
+             costs.byte_sent * expected_bytes(mark, grid_, level, rates), costs.piece * pieces}};
   }
 
   // Harm is convex, so its tangent at the best choice is a bound. That rules out most others with no power taken.

@@ -2,7 +2,7 @@
 // ranking.
 #pragma once
 
-#include "gateway/plan/disk_demand.h"
+#include "gateway/plan/read_demand.h"
 
 namespace dlvr {
 
@@ -31,7 +31,7 @@ struct CutTerms {
   double ray_weight = 1;                 // Fewer rays lose so many times what the score expects.
   std::array<double, kRayGrids> risk{};  // The error that late pieces are expected to add.
   std::vector<Cuts> most = std::vector(kRayGrids, Cuts::all_at(0));  // By grid.
-  DiskDemand disks;                                                  // May be empty.
+  ReadDemand reads;                                                  // May be empty.
 };
 
 struct CutChoice {

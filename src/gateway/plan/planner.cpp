@@ -77,7 +77,7 @@ CutTerms Planner::cut_terms(const Tariff& tariff) const {
   return {.tariff = tariff,
           .costs = {bias_.effort / capacity, 1, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()},
           .ray_weight = bias_.ray_error,
-          .disks = disk_demand(ranked_view_, timestep_, fleet_)};
+          .reads = read_demand(ranked_view_, timestep_, fleet_)};
 }
 
 // The more of the time a piece needs, the less there is for a second try, and the likelier it ends a level coarser.

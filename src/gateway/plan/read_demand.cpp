@@ -1,4 +1,4 @@
-#include "gateway/plan/disk_demand.h"
+#include "gateway/plan/read_demand.h"
 
 #include <algorithm>
 
@@ -7,24 +7,27 @@ namespace {
 
 constexpr Rank kSamplesPerMark = 4;
 
-struct BlockSeconds {
-  double cold = 0, warm = 0;
+struct BlockReading {
+  Reading cold, warm;
 };
 
 // By level. A holder's speed is both its share of the blocks and the weight of its disk.
-std::array<BlockSeconds, kCoarsest> seconds_per_block(const Geometry& geometry, const FleetModel& fleet) {
+std::array<BlockReading, kCoarsest> reading_per_block(const Geometry& geometry, const FleetModel& fleet) {
   const double capacity = fleet.capacity();
   std::array<double, kCoarsest> bytes{};
   for (Level level = 0; level < kCoarsest; ++level) bytes[level] = full_brick_bytes(geometry, 0, level);
-  std::array<BlockSeconds, kCoarsest> seconds;
+  std::array<BlockReading, kCoarsest> per_block;
   for (const HolderModel& holder : fleet.holders()) {
     const double share = holder.standing == Standing::well ? holder.speed / capacity : 0;
     for (Level level = 0; level < kCoarsest; ++level) {
-      seconds[level].cold += share * share * bytes[level] * holder.reads.cold[read_class(0, level)].disk_s;
-      seconds[level].warm += share * share * bytes[level] * holder.reads.warm[read_class(0, level)].disk_s;
+      const auto& [cold, warm] = std::tie(holder.reads.cold, holder.reads.warm);
+      // Coarse levels are mostly drawn from regions, which are often kept decoded.
+      const int own = read_class(0, level), usual = read_class(level, level);
+      per_block[level].cold.add(share * bytes[level], {share * cold[own].disk_s, (level ? warm : cold)[usual].effort});
+      per_block[level].warm.add(share * bytes[level], {share * warm[own].disk_s, warm[usual].effort});
     }
   }
-  return seconds;
+  return per_block;
 }
 
 bool is_in_memory(const ReadyTimestep& timestep, BlockId block, Level level, const FleetModel& fleet) {
@@ -38,26 +41,24 @@ bool is_in_memory(const ReadyTimestep& timestep, BlockId block, Level level, con
 
 }  // namespace
 
-DiskDemand disk_demand(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet) {
+ReadDemand read_demand(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet) {
   const std::vector<RankedView::Mark>& marks = ranked_view.marks();
   const Geometry& geometry = timestep.facts->geometry;
-  DiskDemand demand(marks.size());
+  ReadDemand demand(marks.size());
   Level large_levels = 0;
   while (large_levels < kCoarsest && may_be_large(geometry, 0, large_levels)) ++large_levels;
   if (large_levels == 0) return demand;
-  const std::array seconds = seconds_per_block(geometry, fleet);
+  const std::array per_block = reading_per_block(geometry, fleet);
   for (size_t n = 1; n < marks.size(); ++n) {
     const Rank first = marks[n - 1].rank, count = marks[n].rank - first, samples = std::min(count, kSamplesPerMark);
-    std::array<double, kCoarsest> sums{};
+    demand[n] = demand[n - 1];
     for (Rank sample = 0; sample < samples; ++sample) {
       const BlockId block = ranked_view.ranking()[first + sample * count / samples].id;
       for (Level level = 0; level < kCoarsest; ++level) {
         const bool is_warm = level < large_levels && is_in_memory(timestep, block, level, fleet);
-        sums[level] += is_warm ? seconds[level].warm : seconds[level].cold;
+        demand[n][level].add(1.0 * count / samples, is_warm ? per_block[level].warm : per_block[level].cold);
       }
     }
-    for (Level level = 0; level < kCoarsest; ++level)
-      demand[n][level] = demand[n - 1][level] + sums[level] * count / samples;
   }
   return demand;
 }
