@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from catalog_records import HOMES, RECOVERING, records
+from catalog_records import HOMES, RECOVERING, has_started, records
 from harness import Cluster, Node, StartCluster, dlvr, etcdctl, http_call, pause_together, wait_for
 from test_forgetful_catalog import only_these_run, put_images_back, take_images
 from test_hung_disk import restart_with_a_disk_that_can_hang
@@ -49,11 +49,12 @@ def assert_comes_back(cluster: Cluster, saved: Noise, other: Noise) -> None:
     saved.assert_reads_back()
 
 
-@pytest.mark.parametrize(("laggards", "outvoted"), [(0, 0), (2, 0), (2, 1)])
+@pytest.mark.parametrize(("laggards", "outvoted", "latecomers"), [(0, 0, 0), (2, 0, 0), (2, 1, 0), (2, 1, 1)])
 def test_a_gateway_acts_on_no_catalog_that_has_yet_to_be_marked(
-    start_cluster: StartCluster, tmp_path: Path, laggards: int, outvoted: int
+    start_cluster: StartCluster, tmp_path: Path, laggards: int, outvoted: int, latecomers: int
 ) -> None:
-    """Laggards are members that miss the block, and never restart. The outvoted one has it, and misses the election."""
+    """Laggards are members that miss the block, and never restart. The outvoted one has it, and misses the election.
+    The latecomer is an old image that starts once the outvoted one answers again."""
     cluster = start_cluster(*NO_REPAIR)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     known = Noise(cluster, side=1, name="known")
@@ -73,13 +74,17 @@ def test_a_gateway_acts_on_no_catalog_that_has_yet_to_be_marked(
     pause_together(late)
     put_back(old)
     only_these_run(cluster, cluster.holders[3:])
-    start_with_a_stalled_helper(old, tmp_path)
+    start_with_a_stalled_helper(old[latecomers:], tmp_path)
     for member in paused:
         member.resume()
-    member = wait_for(lambda: next((one for one in old if etcdctl(one, "get", "x").returncode == 0), None), "a quorum")
+    member = wait_for(
+        lambda: next((one for one in old[latecomers:] if etcdctl(one, "get", "x").returncode == 0), None), "a quorum"
+    )
     assert len(records(member, HOMES)) == 1 and not records(member, RECOVERING)
     for one in late:
         one.resume()
+    start_with_a_stalled_helper(old[:latecomers], tmp_path)
+    wait_for(lambda: all(map(has_started, old[:latecomers])), "the latecomer")
 
     logged = gateway.log.stat().st_size
     gateway.restart()

@@ -129,6 +129,16 @@ Async<bool> has_quorum(const NodeConfig& config, std::string client_address) {
   co_return cluster.has_value();
 }
 
+Async<bool> follows_log(const NodeConfig& config, std::string client_address) {
+  const auto body = std::make_shared<const std::string>(etcd_json::logged_read_request());
+  try {
+    co_await ask(config, client_address, "/v3/kv/txn", body);
+    co_return true;
+  } catch (const Fault&) {
+    co_return false;
+  }
+}
+
 Async<std::optional<size_t>> voters_if_open(const NodeConfig& config, std::string client_address) {
   const auto body = std::make_shared<const std::string>("{}");
   try {

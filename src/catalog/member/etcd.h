@@ -48,6 +48,9 @@ uint64_t cluster_of_answer(const nlohmann::json& answer);
 Async<std::optional<uint64_t>> cluster_with_quorum(const NodeConfig& config, std::string client_address);
 Async<bool> has_quorum(const NodeConfig& config, std::string client_address);
 
+// A member whose writes were outvoted still answers reads, but none that goes through the log.
+Async<bool> follows_log(const NodeConfig& config, std::string client_address);
+
 // How many members vote. Nothing if gateways would not call this one, as before it has marked a cold start.
 Async<std::optional<size_t>> voters_if_open(const NodeConfig& config, std::string client_address);
 

@@ -174,7 +174,11 @@ class Survey {
   Async<> note_serving(EtcdMember member, uint64_t cluster) {
     const std::optional<size_t> voters = co_await voters_if_open(config_, member.client_address);
     if (!voters) co_return;
-    serving_.insert(member.name);
+    if (!serving_.contains(member.name)) {
+      const bool follows = co_await follows_log(config_, member.client_address);
+      if (!follows) co_return;
+      serving_.insert(member.name);
+    }
     if (serving_.size() >= majority_of(*voters)) quorum_ = {member.client_address, cluster};
   }
 
