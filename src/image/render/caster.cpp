@@ -31,7 +31,7 @@ class Caster::State {
  public:
   State(const Geometry& geometry, const View& view, std::shared_ptr<const Optics> optics, Scene scene)
       : stage_(geometry, view, scene.blocks),
-        surfaces_(view.surfaces ? std::make_unique<SurfaceMarcher>(geometry, view, scene.blocks, stage_) : nullptr),
+        surfaces_(view.surfaces ? std::make_unique<SurfaceMarcher>(view, stage_) : nullptr),
         optics_(std::move(optics)),
         boxes_(geometry, view, stage_, *optics_, std::move(scene)) {}
 

@@ -35,6 +35,31 @@ bool cuts_into(const Cut& cut, const Geometry& geometry, const IndexBox& blocks)
   return cut.touches({bounds.min + hair, bounds.max - hair});
 }
 
+// Whether it matters that a figure drops the slivers of rays, also where they only nick the volume.
+bool would_show_slivers(const Geometry& geometry, const View& view) {
+  constexpr double kUnseenDepth = 1e-4;
+  const double sliver = RayCutter::kSliver * std::ranges::min(geometry.spacing) / view.transfer.unit_length;
+  const auto is_dense = [&](const TransferPoint& point) { return point.opacity * sliver > kUnseenDepth; };
+  return view.surfaces || (!view.cut.empty() && std::ranges::any_of(view.transfer.points, is_dense));
+}
+
+std::optional<RayCutter> cutter_for(const Geometry& geometry, const View& view, const IndexBox& blocks) {
+  if (!cuts_into(view.cut, geometry, blocks) && !would_show_slivers(geometry, view)) return std::nullopt;
+  const Cut cut = outline_of(geometry, view);
+  const Box bounds = with_slivers(geometry.bounds_of(blocks), geometry.spacing);
+  if (!cut.touches(bounds)) return std::nullopt;
+  // In voxels, a face that the cut shares with a block or the clip box has the same bits in both.
+  Cut near = cut.touching(bounds);
+  const Index3 corner = geometry.voxels_of(blocks).low;
+  for (CutPlane& plane : near.planes) plane.normal = unit(plane.normal);
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto move = [&](Vec3& point) { point[axis] = in_voxels(geometry, point, axis) - corner[axis]; };
+    for (CutPlane& plane : near.planes) move(plane.point), plane.normal[axis] *= geometry.spacing[axis];
+    if (near.box) move(near.box->min), move(near.box->max);
+  }
+  return RayCutter(near, {}, {{1, 1, 1}}, 1);
+}
+
 }  // namespace
 
 // The positions p with dot(normal, p) + offset >= 0.
@@ -71,8 +96,7 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
       centre_row((view.rays().height - 1) / 2.0),
       row_pitch(2 * axes.half_height / view.rays().height / (orthographic ? step_length : 1)),
       column_pitch(row_pitch * view.ray_aspect()),
-      cutter(cuts_into(view.cut, geometry, blocks) ? cutter_for(outline_of(geometry, view), geometry, blocks)
-                                                   : std::nullopt),
+      cutter(cutter_for(geometry, view, blocks)),
       corner_(blocks.low),
       width_(view.rays().width),
       height_(view.rays().height) {
@@ -234,22 +258,6 @@ StageRay Stage::ray_through(int column, int row, double steps_on) const {
     ray.start[axis] += steps_on * ray.direction[axis];
   }
   return std::isfinite(dot(ray.start, ray.direction)) ? ray : StageRay{{{-1, -1, -1}}, {}};
-}
-
-std::optional<RayCutter> cutter_for(const Cut& cut, const Geometry& geometry, const IndexBox& blocks) {
-  if (cut.empty()) return std::nullopt;
-  const Box bounds = with_slivers(geometry.bounds_of(blocks), geometry.spacing);
-  if (!cut.touches(bounds)) return std::nullopt;
-  // In voxels, a face that the cut shares with a block or the clip box has the same bits in both.
-  Cut near = cut.touching(bounds);
-  const Index3 corner = geometry.voxels_of(blocks).low;
-  for (CutPlane& plane : near.planes) plane.normal = unit(plane.normal);
-  for (int axis = 0; axis < 3; ++axis) {
-    const auto move = [&](Vec3& point) { point[axis] = in_voxels(geometry, point, axis) - corner[axis]; };
-    for (CutPlane& plane : near.planes) move(plane.point), plane.normal[axis] *= geometry.spacing[axis];
-    if (near.box) move(near.box->min), move(near.box->max);
-  }
-  return RayCutter(near, {}, {{1, 1, 1}}, 1);
 }
 
 double Stage::longest_time() const {

@@ -23,9 +23,6 @@ struct StageRay {
   Vec3 at(double time) const { return start + time * direction; }
 };
 
-// For the rays on the stage of some blocks, with its normals in voxels too. Nothing unless the cut touches those.
-std::optional<RayCutter> cutter_for(const Cut& cut, const Geometry& geometry, const IndexBox& blocks);
-
 class Stage {
  public:
   // A position is uncertain by this share of the numbers that went into it.
@@ -81,8 +78,8 @@ class Stage {
   double skipped_steps = 0;
   // The one of y and z along which a packet's samples lie closer together.
   int thin_axis = 2;
-  std::optional<Box> clip;  // Only if it cuts the scene.
-  std::optional<RayCutter> cutter;
+  std::optional<Box> clip;          // Only if it cuts the scene.
+  std::optional<RayCutter> cutter;  // It knows the volume's and the clip box's faces too. Its normals are in voxels.
 
  private:
   struct HalfSpace;

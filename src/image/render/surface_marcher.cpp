@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "common/volume/effort.h"
-#include "common/volume/picture_kind.h"
 #include "image/render/colouring.h"
 
 namespace dlvr {
@@ -204,11 +203,8 @@ class SurfaceMarcher::Tracer {
   const std::function<bool()>& may_go_on_;
 };
 
-SurfaceMarcher::SurfaceMarcher(const Geometry& geometry, const View& view, const IndexBox& blocks, const Stage& stage)
-    : stage_(stage),
-      surfaces_(view.surfaces.value()),
-      faces_(surfaces_.faces),
-      cutter_(surfaces_.has_fill() ? cutter_for(outline_of(geometry, view), geometry, blocks) : stage.cutter) {
+SurfaceMarcher::SurfaceMarcher(const View& view, const Stage& stage)
+    : stage_(stage), surfaces_(view.surfaces.value()), faces_(surfaces_.faces) {
   const Vec3 lamp = unit(surfaces_.lighting.direction);
   to_lamp_ = lamp[0] * stage.axes.right + lamp[1] * stage.axes.up - lamp[2] * stage.axes.forward;
 }
@@ -230,10 +226,7 @@ Work SurfaceMarcher::march(std::span<const BoxToDraw> boxes, const std::atomic<b
   for (int n = 0; n < std::ssize(stripe.quads) * kQuadPixels; ++n) {
     const auto [x, y] = pixel_of(stripe, n);
     const StageRay ray = stage_.ray_through(x, y, 0);  // So all scenes agree on its times.
-    const RaySpan whole{0, kNever};
-    rays.push_back({ray,
-                    {{1 / ray.direction[0], 1 / ray.direction[1], 1 / ray.direction[2]}},
-                    cutter_ ? cutter_->keep(ray.start, ray.direction, whole) : std::array{whole, RaySpan{}}});
+    rays.push_back({ray, {{1 / ray.direction[0], 1 / ray.direction[1], 1 / ray.direction[2]}}, stage_.kept_of(ray)});
   }
   Work work{.effort = kEffortPerSurfaceRay * rays.size()};
   double next_pause = kEffortBetweenPauses;

@@ -9,7 +9,7 @@ namespace dlvr {
 class SurfaceMarcher {
  public:
   // The view has surfaces.
-  SurfaceMarcher(const Geometry& geometry, const View& view, const IndexBox& blocks, const Stage& stage);
+  SurfaceMarcher(const View& view, const Stage& stage);
 
   // As march().
   Work march(std::span<const BoxToDraw> boxes, const std::atomic<bool>& cancelled, Stripe& stripe,
@@ -25,7 +25,6 @@ class SurfaceMarcher {
   Surfaces surfaces_;
   Curve faces_;
   Vec3 to_lamp_;
-  std::optional<RayCutter> cutter_;  // Where anything is filled, it knows the faces of the volume and the clip box too.
 };
 
 }  // namespace dlvr
