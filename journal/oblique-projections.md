@@ -41,4 +41,20 @@ At 256³ the walk is 38% of all processor time, the system 24% and the gateway's
 |---|---|---|---|---|
 | ours / yt's `off_axis_projection` | 10 / 16 | 26 / 70 | 60 / 305 | 315 / 2367 |
 
-**That is 2 to 8 times, not ten.** yt's oblique projection is four times as quick as its own along an axis.
+**That was 2 to 8 times, not ten.** yt's oblique projection is four times as quick as its own along an axis.
+
+## Layers of tiles
+
+The idle lanes were real, but the gather hid them. Each cell has the holders' processor time over that of a projection along z in the same run, since the machine's speed swung by twice.
+
+| | 256³ | 512³ |
+|---|---|---|
+| tile by tile, with gathers | 2.2 to 3.0 (eight runs) | 2.3 to 3.1 |
+| a whole layer of a block's tiles at once, with gathers | 77 ms against 79, in one run | |
+| tile by tile, with eight loads through a `volatile` pointer | 3.0 | 4.0 |
+| layers, and those loads | 2.6 to 3.2 | 3.1 to 3.6 |
+| layers, and finding 64 steps' voxels before loading any | 2.4, 2.5 | 2.8, 3.0 |
+| **layers, and plain loads after a compiler barrier** (kept) | 2.1, 2.3, 2.2 | 2.1, 2.5, 2.5 |
+
+With [pictures sent as bytes](reductions.md#a-second-round-against-yt), a call at 256³ fell from 43 to 48 ms to 31 to 35. That is 10 times yt, and 13 at 512³, but 5 at 128³ and below.
+The walk is still 42% of the holders' time: each step waits about 20 cycles for two minima, a comparison and an addition.

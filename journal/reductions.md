@@ -99,3 +99,39 @@ yt has its floats in memory and uses one core. `dlvr`'s times include Python, HT
 A call takes 1.5 ms however little it reads, so on small volumes ten times is out of reach: yt finds the statistics of 64³ in 2 ms.
 Half of that call's processor time is the system's, mostly in waking threads. Summing small pictures on the gateway's loop, to spare three such trips, gained nothing that could be measured
 (4.8 to 8.6 ms before, and 5.4 to 8.4 after), and was not kept. On a busier day, statistics of 512³ took 146 ms against yt's 889, so ten times is not assured there either.
+
+## A second round against yt
+
+Three cores were kept for this, but the machine's others were busy, and times swung by up to twice. The ways are taken in turn, so each call starts with cold caches: a small one takes 2.5 ms, and 1.3 in a loop.
+
+| times as fast as yt: Python (HTTP; command) | 64³ | 128³ | 256³ | 512³ |
+|---|---|---|---|---|
+| statistics | 1.3 to 1.4 (2.4; 0.2) | 1.9 to 2.7 (4.1; 0.6) | 5.8 to 11 (11; 3.9) | 18 (19; 13) |
+| radial profile | 8.3 to 13 (18; 2.2) | 17 to 28 (33; 9.2) | 100 to 118 (128; 69) | 238 (240; 193) |
+| histogram | 5.9 to 7.9 (11; 1.4) | 15 to 21 (19; 5.4) | 31 to 33 (38; 20) | 36 (38; 33) |
+| phase plot | 3.1 to 3.9 (6.7; 1.0) | 7.3 to 9.8 (12; 4.1) | 22 to 27 (26; 16) | 38 (37; 35) |
+| projection | 7.5 to 9.9 (15; 1.8) | 19 to 25 (28; 6.5) | 48 to 64 (68; 34) | 106 (129; 104) |
+| oblique projection | 4.4 to 5.8 (7.3; 1.0) | 4.4 to 5.4 (6.9; 2.1) | 9.8 to 10 (11; 6.3) | 13 (13; 10) |
+| `a * b**2 / 2` | 1.3 to 1.4 (2.1; 0.2) | 1.5 to 1.9 (2.1; 0.6) | 3.0 to 4.2 (3.7; 2.2) | 5.4 (6.3; 6.0) |
+| `log10(b / a**(5/3))` | 1.2 to 1.3 (1.9; 0.2) | 2.0 to 2.7 (2.7; 1.1) | 2.5 to 2.7 (3.0; 2.3) | 11 (11; 9.0) |
+
+Up to 256³ these are three runs at `056a22da`, with the median in brackets. 512³ is one run at `5b6f2533`, in which yt's statistics took 0.8 to 1.9 s.
+
+| change | by itself |
+|---|---|
+| A projection's answer has the dataset's description. Python had asked for it afterwards, and that call waits for the catalog. | Most of the fall at 64³, from 5.8 to 6.8 ms to 2.8 to 3.2. |
+| Its parts come as bytes, and not in base64. | Python's processor time for an oblique 512³ fell from 27 to 36 ms to 7. |
+| Pixels' sums use no 128-bit numbers and no `ldexp`. | The gateway's processor time for an oblique 256³ fell from about 30 ms to 17, with the first change's 2 ms. |
+| The decoder fetches a tile's *own* layers while it unpacks the top, and looks up widths. | 0.49 to 0.33 ns a voxel from memory, and 0.29 to 0.25 from the cache. It is lost in the noise of a whole call. |
+| A polynomial for the logarithm of a bin, in a loop of its own. | A histogram of 256³ fell from 21 to 28 ms to 19 to 21, with the decoder's gain. |
+| Estrin's scheme in expressions; then shorter loops. | The second expression's arithmetic fell from 3.9 to 3.3 ns a voxel; then to 2.8. No whole call could be shown to gain. |
+| Python keeps a thread for its calls, and does not start one (not kept). | 2.95 to 2.65 ms, where bare HTTP took 2.12. It would bring no further row safely over ten. |
+
+What bounds the misses:
+
+- **Small volumes.** A call is four messages between three processes, and about ten wake-ups of threads. Over bare HTTP that takes 0.9 ms with warm caches. Ten times yt's statistics of 64³ would be 0.3 ms.
+- **The command** takes 12 to 14 ms more, to start and to connect. A fifth of its processor time is Highway's library measuring its timer, and a quarter is the dynamic loader.
+- **Statistics and plain expressions.** yt runs NumPy over floats in memory, at 5 ns a voxel. Holders copy from the page cache, check and decode, at about 1 ns for each voxel and field in blocks of 64³.
+  With two fields and three cores, that alone allows 7 times. More holders lift this bound, and yt has no such way.
+
+Keeping decoded floats or each block's sums would make a *repeated* call quick, and do nothing for the first, so neither was built. Sums stored at upload would help plain statistics, but need a new format.
