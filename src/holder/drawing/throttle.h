@@ -48,6 +48,7 @@ class Throttle {
   std::mutex mutex_;
   std::atomic<Duration> exempt_cpu_{};
   Duration charged_cpu_{};
+  double charged_further_ = further_;
   Time paid_until_;
   std::atomic<Time> held_until_;
 };

@@ -86,6 +86,19 @@ TEST(Throttle, AFurtherSlowdownMultipliesAndAlsoSlowsAnUnslowedHolder) {
   EXPECT_LE(share_of_a_core(unslowed), 0.2);
 }
 
+TEST(Throttle, AFurtherSlowdownThatEndsLeavesNoDebt) {
+  std::atomic<double> further = 1;
+  Throttle throttle(2, further);
+  throttle.resume();
+  further = kCrushingSlowdown;
+  burn(0.02);
+  const std::jthread healer([&] {
+    while (!throttle.has_held_since(Clock::now() + 30s)) std::this_thread::yield();
+    further = 1;
+  });
+  EXPECT_LT(time_to_pace(throttle), 20s);
+}
+
 TEST(Throttle, ExemptWorkIsNotPaidFor) {
   std::atomic<double> further = 1;
   Throttle throttle(0, further);
