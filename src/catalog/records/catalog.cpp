@@ -24,7 +24,8 @@ constexpr Duration kLoadPatience = 30s;
 constexpr Duration kWatchLag = 100ms;  // Before a watch moves to the member that answers.
 constexpr Duration kWatchSilence = 3s;
 constexpr int64_t kPagesPerRead = 512;
-constexpr uint64_t kMostStretches = 16, kReadsAtOnce = 4;
+constexpr uint64_t kUsualStretches = 16, kReadsAtOnce = 4;
+constexpr uint64_t kReadsPerLongStretch = 5;  // For each read, etcd 3.4 visits all the rest of its stretch.
 
 Fault catalog_down() { return {FaultKind::unavailable, "catalog_down", "the catalog is not working"}; }
 
@@ -216,7 +217,8 @@ Async<> Catalog::load_from(TimestepKey first) {
   if (!dataset) co_return;
   const uint64_t timesteps = std::max(dataset->description.timesteps, first.timestep) - first.timestep;
   const uint64_t reads = timesteps * page_count(dataset->description.geometry.block_count()) / kPagesPerRead;
-  const uint64_t stretches = std::clamp<uint64_t>(std::min(reads, timesteps), 1, kMostStretches);
+  const uint64_t most_stretches = std::max(kUsualStretches, reads / kReadsPerLongStretch);
+  const uint64_t stretches = std::clamp<uint64_t>(std::min(reads, timesteps), 1, most_stretches);
   const auto start_of = [&](uint64_t stretch) {
     if (stretch == stretches) return KeyRange::under(keys::of(keys::kReplicas, first.dataset)).end;
     const auto timestep = static_cast<uint32_t>(first.timestep + timesteps * stretch / stretches);

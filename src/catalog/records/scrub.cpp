@@ -31,19 +31,31 @@ Async<> add_checksums(Catalog& catalog, const std::vector<KeyValue>& records) {
   if (!txn.puts.empty()) co_await catalog.commit(std::move(txn));
 }
 
+// etcd 3.4 visits every key of a range, whatever the limit, and writes wait for that. So a read that follows one of a
+// single folder, such as a timestep's, keeps to that folder.
+std::string end_of_next_read(const std::vector<KeyValue>& records) {
+  const std::string& last = records.back().key;
+  const std::string folder = last.substr(0, last.rfind('/') + 1);
+  const bool is_within = folder.starts_with(keys::kAll) && records.front().key.starts_with(folder);
+  return KeyRange::under(is_within ? folder : keys::kAll).end;
+}
+
 Async<> scrub_member(Catalog& catalog, std::string address, Progress& progress,
                      const std::function<bool()>& is_in_charge) {
-  KeyRange range = KeyRange::under(keys::kAll);
+  const KeyRange all = KeyRange::under(keys::kAll);
+  KeyRange range = all;
   range.limit = kKeysPerRead;
   while (is_in_charge()) {
     range.key = progress.next_key;
     const std::vector<KeyValue> records = co_await catalog.etcd().check_member(address, range);
     co_await add_checksums(catalog, records);
-    if (records.size() < kKeysPerRead) {
+    const bool is_full = records.size() >= kKeysPerRead;
+    if (!is_full && range.end == all.end) {
       progress = {.due = Clock::now() + kPauseBetweenPasses};
       co_return;
     }
-    progress.next_key = records.back().key + '\0';
+    progress.next_key = is_full ? records.back().key + '\0' : range.end;
+    range.end = is_full ? end_of_next_read(records) : all.end;
     size_t bytes = 0;
     for (const KeyValue& record : records) bytes += record.value.size();
     co_await sleep_for(std::max(kShortestPause, from_seconds(static_cast<double>(bytes) / kBytesPerSecond)));
