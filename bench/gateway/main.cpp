@@ -135,6 +135,9 @@ Async<> play(Node& node, FrameService& frames, SimWorld& world, const std::vecto
   const Usage after;
   const double count = traffic.rate * traffic.seconds, seconds = to_seconds(after.at - before.at);
   const double results = metric(node, "dlvr_results_total");
+  fmt::print("{:.0f} steps of the loop took over 10 ms, and the longest of late {:.0f} ms\n",
+             metric(node, "dlvr_loop_step_seconds_count") - metric(node, "dlvr_loop_step_seconds_bucket{le=\"0.01\"}"),
+             1000 * metric(node, "dlvr_loop_longest_step_seconds"));
   print_outcomes(plan, outcomes);
   fmt::print("a settled frame, with its drags: {:.0f} results, {:.1f} MB, {:.1f} ms of the loop, {:.0f} ms in all\n",
              results / count, metric(node, "dlvr_result_bytes_total") / 1e6 / count,
@@ -168,7 +171,7 @@ std::vector<std::string> fork_holders(const SimWorld& world, const Authority& au
 }
 
 int run(int argc, char** argv) {
-  Scenario scenario{.block = 256, .holders = 3000, .traffic = {.rate = 20, .seconds = 15}};
+  Scenario scenario{.block = 256, .holders = 3000, .traffic = {.rate = 40, .seconds = 15}};
   NodeConfig config{"gw", Role::gateway, "g0"};
   config.log_level = "warn";
   int cores = 8;
