@@ -244,11 +244,12 @@ Work paint_boxes(const Stage& stage, const Optics& optics, std::span<const BoxTo
   Work work;
   for (const BoxToDraw& box : boxes) {
     if (cancelled.load(std::memory_order_relaxed)) break;
-    if (box.precision == Precision::doubles) {
+    list_steep_rays(stage, box, stripe, scratch.doubtful);
+    const int pixels = (box.columns.end - box.columns.first) * kQuadsPerColumn * kQuadPixels;
+    if (box.precision == Precision::doubles || 2 * std::ssize(scratch.doubtful) > pixels) {
       work += exact.paint(box);
       continue;
     }
-    list_steep_rays(stage, box, stripe, scratch.doubtful);
     if (box.precision == Precision::checked || !scratch.doubtful.empty()) {
       const auto at = [&](int column) {
         return stripe.quads.begin() + (column - stripe.first_column) * kQuadsPerColumn;
