@@ -17,35 +17,38 @@ from promises import check_time
 from recording import Record
 
 LIMIT_MS = 4000
-VIEW = {"dataset": "nova", "limit_ms": LIMIT_MS, "width": 384, "height": 384, "transfer": {"layers": 6}}
+SWAMPED = pytest.mark.xfail(strict=False, reason="such slow holders spend the sketches' time on the other orders")
 
 
-@pytest.mark.xfail(strict=False, raises=dlvr.MissingBlocksWarning, reason="its holders slow down as it is admitted")
+@pytest.mark.timed
+@pytest.mark.no_sharing
 @pytest.mark.filterwarnings("error::dlvr.MissingBlocksWarning")
 @pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize(("slowdown", "side"), [(10, 1536), pytest.param(60, 384, marks=SWAMPED)])
 def test_every_client_has_a_picture_in_time(
-    start_cluster: StartCluster, browser: Browser, fault: str, tmp_path: Path
+    start_cluster: StartCluster, browser: Browser, fault: str, slowdown: int, side: int, tmp_path: Path
 ) -> None:
+    view = {"dataset": "nova", "limit_ms": LIMIT_MS, "width": side, "height": side, "transfer": {"layers": 6}}
     cluster = start_cluster(gateways=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 256, "--block", 32)
     record, doomed, file = Record(cluster), cluster.gateways[0], tmp_path / "frame.png"
     browser.sign_in(f"{doomed.url}/#dataset=nova&limit_ms={LIMIT_MS}", cluster.token)
     before = browser.wait_for_frame()
     for holder in cluster.holders:
-        cluster.fault("slow", holder, 60)
+        cluster.fault("slow", holder, slowdown)
 
     def in_python(streamed: bool) -> dlvr.Frame:
         with dlvr.Client.local(cluster.dir) as client:
-            return list(client.progressive(VIEW))[-1] if streamed else client.render(VIEW)
+            return list(client.progressive(view))[-1] if streamed else client.render(view)
 
     with ThreadPoolExecutor(16) as pool:
-        others = [pool.submit(record.post, VIEW, 1 + n % 2) for n in range(4)]
+        others = [pool.submit(record.post, view, 1 + n % 2) for n in range(4)]
         command = pool.submit(cluster.run, "render", "--dataset", "nova", "--limit-ms", LIMIT_MS, "-o", file)
         scripts = [pool.submit(in_python, streamed) for streamed in (False, True)]
         browser["from-z"].click()
-        wait_for(lambda: doomed.metrics()["dlvr_frames_under_way"] == 4, "its four users' frames", pause_s=0.005)
+        wait_for(lambda: doomed.metrics()["dlvr_frames_under_way"] == 4, "its four users' frames", 20, pause_s=0.005)
         with record.outage(fault, doomed):
-            others += [pool.submit(record.post, VIEW, 1 + n % 2) for n in range(2)]
+            others += [pool.submit(record.post, view, 1 + n % 2) for n in range(2)]
             after = browser.wait_for_frame(before["seq"])
             command.result()
             requests = [after, manifest_of(file.read_bytes())["request"], *(one.result().request for one in scripts)]
