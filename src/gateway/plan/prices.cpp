@@ -16,7 +16,7 @@ constexpr double kFullest = 0.85;
 // A burst that raised the logarithm further would leave the next frames with only their sketches.
 constexpr double kMostSurge = 8;
 // Disks have no urgent work to make way for, and no cost that their backlog leaves out, so theirs may be longer.
-Seconds tolerances(const Tuning& tuning) { return {1, 1.7, tuning.link_slack, 1}; }
+constexpr Seconds kTolerance{1, 1.7, 1, 1};
 // Bounds on the controller, so that it recovers from an overload within seconds.
 constexpr double kMostExcess = 4, kHighestLogPrice = 30;
 
@@ -79,7 +79,7 @@ void Prices::follow(const Seconds& backlog, Duration elapsed, const Tuning& tuni
   follow_market(std::exchange(heard_, {}), elapsed);
   contended_s_ -= to_seconds(elapsed);
   for (int resource = 0; resource < kResources; ++resource) {
-    const double target = tuning.target * tolerances(tuning)[resource] * (resource < kGatewayLink ? 1 : 2.0 / 3);
+    const double target = tuning.target * kTolerance[resource] * (resource < kGatewayLink ? 1 : 2.0 / 3);
     // Each gateway has a few frames of its own, whose backlog swings too widely for the price to wait.
     const double gain = tuning.gain * (resource < kGatewayLink ? 1 : 1.5);
     const double excess = is_contended() ? std::min(backlog[resource] / target - 1, kMostExcess) : -kMostExcess;
@@ -97,8 +97,7 @@ Tariff Prices::tariff(const Seconds& backlog, double time_s, double all_s, const
     const double surge =
         is_contended()
             ? tuning.base +
-                  std::min(tuning.surge * std::pow(backlog[resource] / tolerances(tuning)[resource] / all_s, 3),
-                           kMostSurge)
+                  std::min(tuning.surge * std::pow(backlog[resource] / kTolerance[resource] / all_s, 3), kMostSurge)
             : lone;
     tariff.price[resource] = std::expm1(log_prices_[resource] + surge);
     // Holders draw later frames' sketches first, but a gateway knows no priorities and has to leave room for them.

@@ -14,7 +14,6 @@ struct Tuning {
   double gain = 4;        // How fast the logarithm follows a lasting backlog, in a second.
   double declined = 20;   // A second of the fleet's work that is handed back raises the logarithm by this.
   double poor = 5;        // A frame with a greater mean squared error waits for the load to pass, and asks again.
-  double link_slack = 1;  // The gateway's link may have so many times the backlog for the same price.
   double crowding = 2;    // In the backlog, a holder counts by its usual wait to this power.
 
   // Planning.

@@ -13,7 +13,6 @@ namespace {
 
 constexpr std::pair<std::string_view, double Tuning::*> kNumbers[]{
     {"favour", &Tuning::favour},
-    {"link-slack", &Tuning::link_slack},
     {"crowding", &Tuning::crowding},
     {"base", &Tuning::base},
     {"surge", &Tuning::surge},
