@@ -88,7 +88,7 @@ Async<double> LinkProbe::probe(double expected_bytes_per_s) {
   request.set_bytes(
       std::clamp<double>(expected_bytes_per_s * seconds / senders.size(), kLeastBytesEach, kMostBytesEach));
   const Time start = Clock::now();
-  // A floor's trial shows a short probe by itself. From far away no answer comes before the verdict.
+  // A sketch's first answers show a short probe. From far away none comes while a refusal is allowed.
   if (seconds > kProbeSeconds && expected_bytes_per_s > 0) {
     const double filler_s =
         LinkModel::kTrustedShare * std::min(seconds, request.bytes() / expected_bytes_per_s * senders.size());

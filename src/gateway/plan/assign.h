@@ -49,7 +49,7 @@ struct Share {
 
   // Whether its holder could not do it in this time even with nothing else to do.
   bool is_hopeless(Duration time_left, const Tuning& tuning) const {
-    return time_left < kLeastTime || seconds > tuning.hope * tuning.hope * to_seconds(time_left);
+    return time_left < kLeastTime || seconds > tuning.overshoot * tuning.overshoot * to_seconds(time_left);
   }
 };
 

@@ -99,7 +99,7 @@ double Planner::risk_of(const PassPlan& plan, const PassTerms& terms) const {
 // A few blocks that seem too heavy for their holders are tried all the same, rather than let them coarsen every block
 // after them. None is tried without hope.
 std::optional<Rank> Planner::first_too_late(const PassPlan& plan, const PassTerms& terms) const {
-  const Time last_hope = terms.now + from_seconds(fleet_.tuning.hope * to_seconds(terms.finish - terms.now));
+  const Time latest_feasible = terms.now + from_seconds(fleet_.tuning.overshoot * to_seconds(terms.finish - terms.now));
   const auto is_hopeless_share = [&](const Share& share) {
     return share.is_hopeless(terms.finish - terms.now - fleet_.holders()[share.by.holder].round_trip, fleet_.tuning);
   };
@@ -107,8 +107,8 @@ std::optional<Rank> Planner::first_too_late(const PassPlan& plan, const PassTerm
   std::vector<std::pair<Rank, bool>> risky;  // With whether it is hopeless.
   for (const Assignment& assignment : plan.assignments) {
     if (!assignment.risky) continue;
-    const bool is_hopeless =
-        assignment.sharing.soonest > last_hope || std::ranges::any_of(assignment.sharing.shares, is_hopeless_share);
+    const bool is_hopeless = assignment.sharing.soonest > latest_feasible ||
+                             std::ranges::any_of(assignment.sharing.shares, is_hopeless_share);
     // The blocks to blame are the finest.
     const PieceEstimate& estimate = assignment.estimate;
     if (estimate.finest == kCoarsest) coarse_risky += estimate.piece.size();

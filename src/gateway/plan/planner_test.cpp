@@ -163,7 +163,7 @@ TEST_F(PlannerTest, NoWorkIsPlannedWithoutHope) {
     for (HolderModel& holder : fleet.holders()) holder.speed = 1e5 * (1 << random() % 8);
     for (const Assignment& assignment : refine(test_ranked_view(timestep, 64, seed), 800ms).assignments) {
       if (assignment.estimate.finest == kCoarsest) continue;
-      EXPECT_LE(to_seconds(assignment.sharing.soonest - kTestStart), fleet.tuning.hope) << seed;
+      EXPECT_LE(to_seconds(assignment.sharing.soonest - kTestStart), fleet.tuning.overshoot) << seed;
     }
   }
 }

@@ -17,9 +17,9 @@ struct Tuning {
   double crowding = 2;    // In the backlog, a holder counts by its usual wait to this power.
 
   // Planning.
-  double hope = 1.25;  // Work that is predicted to take more than this many times the time left is never sent.
-  double risk = 0.4;   // The chance that a piece which needs all of its time ends a level coarser.
-  double twins = 0.2;  // A sketch goes to two groups while less than this share of the fleet has urgent work.
+  double overshoot = 1.25;  // Work that is predicted to need over this many times the time left is not sent.
+  double risk = 0.4;        // The chance that a piece which needs all of its time ends a level coarser.
+  double twins = 0.2;       // A sketch goes to two groups while less than this share of the fleet has urgent work.
 
   // Borrowing.
   double borrow = 0.6;  // Idle holders may help with a piece that would take its own holders more seconds than this.

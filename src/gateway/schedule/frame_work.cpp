@@ -70,7 +70,7 @@ Duration FrameWork::time_needed(const PassPlan& sketch, Time now) const {
   const double holders_s = to_seconds(sketch.finish - now - trip) + std::max(backlog[kHolders], backlog[kDisks]) +
                            std::max(fleet.link.queue_s(now), fleet.hidden_wait_s());
   const double all_s = std::max({holders_s, backlog[kGatewayLink] + sketch.demand[kGatewayLink],
-                                 fleet.tuning.hope * (backlog[kGatewayLoop] + sketch.demand[kGatewayLoop])});
+                                 fleet.tuning.overshoot * (backlog[kGatewayLoop] + sketch.demand[kGatewayLoop])});
   return trip + from_seconds(all_s + (margin - 1) * own_s + fleet.link.filler_s(now));
 }
 

@@ -1,4 +1,4 @@
-// Breaches that docs/promises.md lists. Each promise here is expected to fail, so a fix shows as a failed test.
+// Breaches that docs/known-issues.md lists. Each promise here is expected to fail, so a fix shows as a failed test.
 #include <gtest/gtest-spi.h>
 
 #include <map>

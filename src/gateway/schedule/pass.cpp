@@ -296,12 +296,12 @@ std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
     const bool is_owed = is_planned && (terms_.full_detail || planned.excuse() != Excuse::full);
     if (!unclaimed || !(is_last_resort || is_owed)) return std::nullopt;
     sharing = assigner.share(estimate, unclaimed, all, priority, now);
-    const auto has_hope = [&](const Share& share) {
+    const auto is_feasible = [&](const Share& share) {
       const Duration trip = frame_.fleet.holders()[share.by.holder].round_trip;
       const Duration least = is_last_resort ? from_seconds(share.seconds) : sharing.soonest - now - trip;
-      return least <= frame_.fleet.tuning.hope * (times_.finish - now - trip);
+      return least <= frame_.fleet.tuning.overshoot * (times_.finish - now - trip);
     };
-    if (!std::ranges::all_of(sharing.shares, has_hope) && !(is_planned && planned.excuse() == Excuse::none))
+    if (!std::ranges::all_of(sharing.shares, is_feasible) && !(is_planned && planned.excuse() == Excuse::none))
       return std::nullopt;
     sharing.finish = std::max(sharing.finish, times_.finish);
   }

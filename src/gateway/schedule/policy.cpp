@@ -21,7 +21,7 @@ constexpr std::pair<std::string_view, double Tuning::*> kNumbers[]{
     {"gain", &Tuning::gain},
     {"declined", &Tuning::declined},
     {"poor", &Tuning::poor},
-    {"hope", &Tuning::hope},
+    {"overshoot", &Tuning::overshoot},
     {"risk", &Tuning::risk},
     {"twins", &Tuning::twins},
     {"borrow", &Tuning::borrow},

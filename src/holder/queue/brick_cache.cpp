@@ -14,7 +14,7 @@ constexpr double kHalfLifeUsesPerBrick = 16, kLeastHalfLifeUses = 512;
 
 // A seek takes about as long as reading this much.
 constexpr double kSeekBytes = 256 << 10;
-constexpr double kFloorWeight = 4;
+constexpr double kSketchWeight = 4;
 
 // Memory that a process has never touched costs several times as much as decoding into memory that is reused.
 constexpr double kUsesToKeepSmall = 4, kUsesToKeepLarge = 8;
@@ -23,7 +23,7 @@ constexpr int kCoded = static_cast<int>(BrickForm::coded), kDecoded = static_cas
 
 double worth(const BrickKey& key, double uses, int form, size_t bytes) {
   if (form == kDecoded) return uses;
-  return uses + std::log2((1 + kSeekBytes / (bytes + 1)) * (key.level == kCoarsest ? kFloorWeight : 1));
+  return uses + std::log2((1 + kSeekBytes / (bytes + 1)) * (key.level == kCoarsest ? kSketchWeight : 1));
 }
 
 }  // namespace

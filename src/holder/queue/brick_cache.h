@@ -25,7 +25,7 @@ struct Loaded {
 };
 
 // Keeps, within a memory limit, what saves the most time for each byte: by how often a brick has lately been used, and
-// by what it would cost to get it again. The coarsest level counts more, since every frame's floor needs it.
+// by what it would cost to get it again. The coarsest level counts more, since every frame's sketch needs it.
 // Thread-safe.
 class BrickCache {
  public:

@@ -148,10 +148,11 @@ void DrawQueue::insert(Requester requester, const Order& order, Task task, Time 
     if (!fetch.state.is_loaded()) entry.unloaded.push_back(&fetch);
     if (fetch.state.is_loaded()) entry.decoded_bytes += fetch.state.decoded_bytes;
   }
-  // A backup that must first read a fine brick would keep other frames' floors from the disk.
+  // A backup that must first read a fine brick would keep other frames' sketches from the disk.
   const auto is_fine = [](const Fetch* fetch) { return fetch->is_large() && fetch->key.level < kCoarsest; };
-  entry.yields_to_floors = entry.job->task.priority == Priority::urgent && std::ranges::any_of(entry.unloaded, is_fine);
-  const auto rank = [](const Entry& e) { return std::tuple(e.job->task.priority, e.yields_to_floors, e.deadline); };
+  entry.yields_to_sketches =
+      entry.job->task.priority == Priority::urgent && std::ranges::any_of(entry.unloaded, is_fine);
+  const auto rank = [](const Entry& e) { return std::tuple(e.job->task.priority, e.yields_to_sketches, e.deadline); };
   auto place = entries_.end();
   while (place != entries_.begin() && rank(entry) < rank(*std::prev(place))) --place;
   entries_.insert(place, std::move(entry));
@@ -430,8 +431,8 @@ HolderLoad DrawQueue::load() const {
     if (is_parked(entry)) continue;
     const Forecast::Ends ends = forecast.with(entry);
     forecast.accept(entry, ends);
-    // The urgent backlog is what a floor would wait for.
-    const Priority priority = entry.yields_to_floors
+    // The urgent backlog is what a sketch would wait for.
+    const Priority priority = entry.yields_to_sketches
                                   ? Priority::pressing
                                   : priority_when_due_in(entry.deadline - reviewed_, entry.job->task.priority);
     for (int later = static_cast<int>(priority); later < kPriorities; ++later) {

@@ -126,7 +126,7 @@ class DrawQueue {
   struct Entry {
     std::shared_ptr<Job> job;
     Time deadline;
-    bool yields_to_floors = false;
+    bool yields_to_sketches = false;
     bool is_accepted = false;  // It has passed a review.
     StripeMask waiting = 0, running = 0;
     std::vector<Fetch*> unloaded;

@@ -1,4 +1,4 @@
-// When a holder tells every gateway of its load, between heartbeats. A floor's task is over before the next heartbeat,
+// When a holder tells every gateway of its load, between heartbeats. A sketch's task is over before the next heartbeat,
 // so gateways would otherwise pick the same holders without ever seeing each other.
 #pragma once
 
