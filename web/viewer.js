@@ -78,7 +78,7 @@ export class Viewer {
         if (!current || !frame.manifest.final) return;
         this.#playOnAfter(LEAST_PLAY_STEP_MS - frame.tookMs);
         this.#sizer.learnFrom(frame);
-        if (verdict.progress === "final") this.#improver.start(frame);
+        if (verdict.progress === "final" || harmedByFailures(frame.manifest).length === 0) this.#improver.start(frame);
         const isStale = performance.now() - this.#gauge.measuredAt > SLOW_LINK_PERIOD_MS;
         if (isStale && (frame.manifest.limited_by?.cause === "link" || this.#size().isReduced)) this.#remeasure();
       },

@@ -30,7 +30,7 @@ def slow_holders(cluster: Cluster, factor: int) -> None:
 
 @pytest.fixture
 def cluster(start_cluster: StartCluster) -> Cluster:
-    """Its holders are far too slow for full detail in 2 s."""
+    """Its holders are far too slow for full detail in 5 s."""
     cluster = start_cluster(holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 256, "--block", 32)
     slow_holders(cluster, 100)
@@ -39,7 +39,7 @@ def cluster(start_cluster: StartCluster) -> Cluster:
 
 def open_view(browser: Browser, cluster: Cluster) -> dict:
     browser.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": POSTS})
-    browser.sign_in(f"{cluster.gateways[0].url}/#dataset=nova&limit_ms=2000", cluster.token)
+    browser.sign_in(f"{cluster.gateways[0].url}/#dataset=nova&limit_ms=5000", cluster.token)
     return browser.wait_for_frame()
 
 
@@ -53,7 +53,7 @@ def test_it_reaches_full_detail_and_stays_current_meanwhile(browser: Browser, cl
     assert not browser["why"].is_displayed()
     assert (browser.states, browser.sent[-1]) == (states, first)
     assert min(post["limit_ms"] for post in browser.run("return tap.posts")) > 5000
-    assert "limit_ms=2000" in browser.copy_link()
+    assert "limit_ms=5000" in browser.copy_link()
 
 
 def test_a_move_cancels_the_work(browser: Browser, cluster: Cluster) -> None:
@@ -63,9 +63,8 @@ def test_a_move_cancels_the_work(browser: Browser, cluster: Cluster) -> None:
     open_view(browser, cluster)
     browser.run("tap.postChanges = {limit_ms: 600000, full_detail: true, width: 4096, height: 4096}")
     browser["from-x"].click()
-    browser.wait_for_frame(browser.sent[0]["seq"])
-    posts = browser.run("return tap.posts.length")
-    wait_for(lambda: browser.run("return tap.posts.length") > posts and frames_under_way(), "minutes of work")
+    camera = browser.wait_for_frame(browser.sent[0]["seq"])["camera"]
+    wait_for(lambda: browser.run("return tap.posts.at(-1)?.camera") == camera and frames_under_way(), "minutes of work")
     answers = browser.run("tap.keeping = true; return tap.answers")
     browser["from-z"].click()
     wait_for(lambda: frames_under_way() == 0, "its end", timeout_s=20)

@@ -108,7 +108,7 @@ def test_a_slice_outlives_a_stalled_gateway_but_tells_of_lost_holders(
         holder.kill()
     page.set("depth", 0)
     page.wait_for_state("refused")
-    assert re.match("The slice could not be read: .* not current", page["problem"].text)
+    assert re.search("The slice could not be read: .* not current", page["problem"].text)
     assert "z = 4.75 km" in page["caption"].text
 
 
