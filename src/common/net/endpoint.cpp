@@ -92,8 +92,9 @@ Async<ConnectionPtr> outcome(std::shared_ptr<Dial> dial, std::string description
   }
   for (const auto& stream : std::exchange(dial->streams, {})) close_from_afar(stream);
   if (dial->connection) {
-    // Only now, so that the caller has the connection before its first message is handled.
-    if (!std::exchange(dial->reading, true)) dial->connection->start_reading();
+    // After the caller's own step, so that it has the connection, and has given it a reader, before anything is read.
+    if (!std::exchange(dial->reading, true))
+      asio::post(dial->ended.get_executor(), [connection = dial->connection] { connection->start_reading(); });
     co_return dial->connection;
   }
   throw Fault(FaultKind::unavailable, "unreachable", fmt::format("cannot reach {}: {}", description, dial->failure));
