@@ -53,7 +53,7 @@ This is how long 10 ms of work took after a sleep, beside 16 busy loops on two c
 | in another, with `SCHED_IDLE` and a session niceness of 19 | 10 | 14 |
 | absent | 10 | 10 |
 
-So the linters run as in the fourth row. The first row was the place of all pytest's workers, their browsers and commands, and every node that a test had restarted.
+So the linters ran as in the fourth row, until [they were moved before the tests](steady-tests.md#with-1700-tests). The first row was the place of all pytest's workers, their browsers and commands, and every node that a test had restarted.
 With 28 workers and a load average near 150, two of 1,296 tests failed, both on a late refusal. Workers and restarted nodes now have their own sessions.
 That this was the cause is likely, but not shown: with six workers on three cores, no answer was late with or without the workers' sessions.
 

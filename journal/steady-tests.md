@@ -1,6 +1,6 @@
 # What could make a sound build fail its tests
 
-The cluster tests time real processes, side by side, on machines of any speed. `scripts/test` gives each worker four cores. To find what would
+The cluster tests time real processes, side by side, on machines of any speed. `scripts/test` then gave each worker four cores. To find what would
 fail first, the tests were run with far less, and with AVX-512 switched off through Highway's `DisableTargets`.
 
 | commit | tests | cores | workers | failed |
@@ -28,6 +28,43 @@ These did fail, with three workers to a core.
 | A download in the viewer | Chromium reserves the name with an empty file. | `Browser.download` waits for its content. |
 | A part-time holder's grace period | The director missed a return that fell between two of its turns, and kept the earlier absence's date: 2 of 8 runs. | The program goes by the roster's date. |
 | A denial from memory | The test's proxy made the member seem too far away to be called silent: 7 of 8 runs. | It uses no proxy. |
+
+## With 1,700 tests
+
+With three workers to four cores, and clang-tidy beside them, over half of CI's runs failed, each on one or two other tests.
+Three things that the tests shared were taken away together, so their separate gains are not known.
+
+| they shared | why it can fail a test | now |
+|---|---|---|
+| One disk | 120 etcd members sync to it, and a frame gives a silent catalog 130 ms. | Clusters live in `/dev/shm` if there is room. Power cuts are simulated by a library, so no cluster test needs a disk. |
+| Cores with clang-tidy | Holders draw at idle priority too, and measure how many cores are free. | The linters end before the first test. |
+| Cores with each other | About 130 tests depend on a short limit or a measured speed. | They are marked `timed`, and run last, with three cores a worker. |
+
+These runs were in memory, on 8 cores that builds and other clusters kept full. They leave out `test_failover_at_peak.py`, which was being rewritten.
+
+| commit | tests | workers | failed |
+|---|---|---|---|
+| `2ee9cbb`, with frames shared | all | 8 | 0 |
+| `edc66e8` | all | 12 | 1 |
+| between `edc66e8` and `37ca89e` | all | 14, and up to 10 more beside them | 4 |
+| `37ca89e` | the timed ones | 5 | 0 |
+
+Three of the five failures were faults of the system, and not of a test.
+
+| test | cause | fix |
+|---|---|---|
+| A catalog that has yet to be marked | [An outvoted member spared another its cold start.](bugs/outvoted-member-spared-a-cold-start.md) | It is asked through the log. |
+| What 0.3.0 stored opens whole | [A gateway lost a holder's list of regions.](bugs/gateway-lost-a-holders-regions.md) | Reading begins a step later. |
+| A worse picture is not shown | The viewer never improved a picture whose holes came from timeouts. The test's limit of 2 s, which is not its subject, had left such holes. | It does, and the limit is 5 s. No test makes such holes on purpose. |
+| A slice tells of lost holders | The message begins with their count once the page has heard it. | The test looks anywhere in the message. |
+| A gateway that starts while holders stall | An event named a fourth holder, in a pass that took 1.4 s and not 0.06 s. It was probably starved, with three workers to a core. | None but the mark `timed`. |
+
+Three more were found by reading. Holders that a second `dlvr up` added had a block of ports that no fixture held. A wipe could meet a member's learner that was
+still writing. And a test of the viewer counted its requests only after the one that it waited for might have left.
+
+Logging every `wait_for` that took over a quarter of its time showed only fixed periods of the system. The closest are the scrub's (39 s of 48) and a write's timeout (20 s of 30).
+
+Clusters now share frames, as the product does. A test that repeats a view to see a fault or to make load is marked `no_sharing`, since a recent picture would pass it unseen.
 
 ## Sanitizers
 
