@@ -48,7 +48,8 @@ class BoxSampler {
       bounds_.min[axis] = std::max<double>(box.low[axis], stage.clip ? stage.clip->min[axis] : 0);
       bounds_.max[axis] = std::min<double>(box.high[axis], stage.clip ? stage.clip->max[axis] : box.high[axis]);
       first_centre_[axis] = box.brick_corner[axis] + step_ / 2;
-      doubt_[axis] = 2 * Stage::kRounding * (std::abs(stage.eye[axis]) + farthest * stage.voxels_per_step[axis]);
+      doubt_[axis] = stage.nudge[axis] +
+                     2 * Stage::kRounding * (std::abs(stage.eye[axis]) + farthest * stage.voxels_per_step[axis]);
     }
   }
 

@@ -109,8 +109,8 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
   for (int axis = 0; axis < 3; ++axis) {
     eye[axis] = in_voxels(geometry, view.camera.position, axis);
     // A ray that lies in a face, give or take rounding, goes to the box that owns the face, in every scene alike.
-    if (is_flat(axis)) eye[axis] += 4 * kRounding * (std::abs(eye[axis]) + geometry.shape[axis]);
-    eye[axis] -= voxels.low[axis];
+    if (is_flat(axis)) nudge[axis] = 4 * kRounding * (std::abs(eye[axis]) + geometry.shape[axis]);
+    eye[axis] = (eye[axis] + nudge[axis]) - voxels.low[axis];
     size_[axis] = voxels.size(axis);
     voxels_per_step[axis] = step_length / geometry.spacing[axis];
     camera_rows_[0][axis] = axes.right[axis] / voxels_per_step[axis];

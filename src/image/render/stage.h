@@ -69,6 +69,7 @@ class Stage {
   int block_edge;
   CameraAxes axes;
   Vec3 eye{};
+  Vec3 nudge{};  // How far it was moved, so that no flat ray lies in a face.
   Vec3 voxels_per_step{};
   double step_length;  // In the dataset's units.
   double centre_column, centre_row;
