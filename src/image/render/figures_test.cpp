@@ -80,6 +80,15 @@ TEST_P(FiguresTest, ABoxOwnsItsLowFacesAndLeavesNoSkinOnTheVolume) {
   EXPECT_EQ(transmittance(20, 64, 64 - 1e-11), 1);
 }
 
+TEST_P(FiguresTest, KeepsTheDenseSliverBetweenACutAndTheNextBlock) {
+  view_ = {
+      1, 1, {{{-9, 9, 9}}, {{0, 9, 9}}, {{0, 0, 1}}, Lens::perspective, 30}, {Scale::linear, 1, {{0, {1, 1, 1}, 1e5}}}};
+  view_.cut.planes = {{{{16 - 5e-7, 0, 0}}, {{-1, 0, 0}}}, {{{16 + 95e-7, 0, 0}}, {{1, 0, 0}}}};
+  const std::vector<Level> levels = uniform_levels(kGeometry, 0);
+  EXPECT_NEAR(draw_picture(nova_, view_, levels, 1)[0].transmittance, std::exp(-1), 1e-3);
+  EXPECT_NEAR(Reference(nova_, view_).trace(levels, 0, 0).transmittance, std::exp(-1), 1e-3);
+}
+
 INSTANTIATE_TEST_SUITE_P(Targets, FiguresTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
                          [](const auto& target) { return hwy::TargetName(target.param); });
 

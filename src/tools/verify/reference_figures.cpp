@@ -75,7 +75,9 @@ std::vector<Crossing> Reference::after_cut(const Ray& ray, const std::vector<Cro
   for (Stretch& part : kept) {
     for (const Crossing& block : whole) {
       const double enter = std::max(part.enter.t, block.enter), leave = std::min(part.leave.t, block.leave);
-      if (enter < leave && leave - part.enter.t > kShortestStretch * part.step)
+      // A face is drawn by the first block that has more than a sliver behind it.
+      const bool is_passed_over = view_.surfaces && leave - part.enter.t <= kShortestStretch * part.step;
+      if (enter < leave && part.counts() && !is_passed_over)
         found.push_back({block.block, enter, leave, std::exchange(part.enter.normal, {})});
     }
   }
