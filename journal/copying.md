@@ -43,7 +43,7 @@ So at 3,000 holders the bar is now 1.2 times that link's time, which the first t
 
 A real site of three holders, with 139 MB, gave 45% before the window was changed. Its 200 jobs are mostly start and tail.
 In blocks of 128³, 667 MB took 8 s when idle (55%), and 405 MB took 7 s under frames (31%), with no loss of quality. `copying.py site` gave 29% under frames.
-So **the goal of 50% under frames is missed** on holders' own links. Two of those seconds pass before the status moves. The tenth of a core that frames leave may be the rest, and was not varied.
+So such short repairs miss the goal of 50% under frames, and [longer ones](#longer-repairs-beside-frames) meet it. Two of those seconds pass before the status moves. The tenth of a core that frames leave may be the rest, and was not varied.
 
 Regions moved four at a time too, which would have been the next limit. Now as many move as there are holders. Lost regions wait for lost blocks,
 since they are a cache, and were a fifth of the bytes. Neither change was measured by itself.
@@ -73,3 +73,24 @@ Copies got a lane of their own, since lent tiles must not be slowed, and `Scaven
 - That `tcpi_bytes_sent` less `tcpi_bytes_retrans` is a place in the stream. It counts twice what the machine's own queue has refused, so connections waited for ever for bytes that did not exist.
 
 Not tried: the kernel's smoothed round trip, which lags by eight acknowledgements, and a real long path. Loopback has a round trip of nothing, so only the model has one.
+
+## Longer repairs beside frames
+
+On seven cores with little else on them, `copying.py site` used 38% of the links, and a like run 45%, at no cost to frames. Both last 10 s, of which about two are start and tail.
+In between, the kernel's counters showed the ten fastest holders' links over nine tenths full. The slow ones have few blocks to send.
+
+`copying.py site --shape 1024` moves 580 to 760 MB in 29 to 36 s. Its links have 20 Mbit/s, and the bulk gate let 1 MB/s of copies pass while a frame's results waited. Now it lets a tenth of that.
+Three runs each, the last two side by side:
+
+| while results wait, copies keep | share of the links, % | mean loss of the same frames, dB | the worst frame, dB |
+|---|---|---|---|
+| 1 MB/s | 56, 55, 53 | 4.8, 5.3, 3.5 | 23.7, 13.0, 17.1 |
+| **0.1 MB/s** | 57, 51, 53 | 1.5, 5.8, 1.7 | 31.9, 27.8, 34.5 |
+
+So the time is met, and **the cost of 3 dB was missed in one run of three**. That run was not traced. In the short one holders used 63 to 92% of their processors, and a copy's TLS runs on the loop, where it yields to nothing.
+`copying.py uplinks` gave 59% for 0.4 dB, and `double` 79% and 87%, in one run each before that change. With a hundred other threads waiting for the cores, a repair over shared uplinks took the median frame from 48 to 26 dB.
+
+| tried and left | result |
+|---|---|
+| Booking first the copies whose sources are all much wanted, since a real repair had ended with four sources at work | Worse in the simulation: 71% to 63% at 3,000 holders, and 75–80% to 61–64% at 18 with shares by speed. |
+| While probes are late, sending only probes, and not cutting the rate for them | In the model, 67 to 98% of what frames leave, where it is 12 to 50%. But the rate no longer falls enough, and copies alone kept queues of up to 176 ms. |

@@ -67,3 +67,5 @@ The last row is the collapse that had been seen. It has a second cause, which is
 - A fixed half second for first dials to settle blamed 2,990 callers that were only queueing. It now grows with the number of holders that are missing.
 - I suspected connections of the poor frames just after a whole cluster's restart. On 30 holders, every gateway had all of them before it served, and no holder had to dial another. Twelve frames
   in the first 3 s had a mean of 47.6 to 48.0 dB, and 47.6 to 47.8 when warm. So that cluster does not show the effect at all, and the question is open for 600 holders.
+- That a changed address shows as retransmissions. With the address really taken off its interface, the holder was still down after 45 s: bytes that have no route are never sent,
+  and TCP counts probes for them. Two unanswered probes now count too, and the holder is back within 5 s.

@@ -3,7 +3,7 @@
 ## The problem
 
 One event loop did all of a gateway's TLS, parsing and scheduling. The goal was 20 true-size frames a second from 3,000 holders, on 8 cores.
-**It was missed**: about 12 are served, and the rest are refused.
+**It was missed** at first: about 12 were served, and the rest refused. [With fewer rays](#forty-frames-a-second) the goal became 40.
 
 `bench/gateway` runs the real ranking, scheduler, connections and composing against stand-in holders in another process. Unless marked, figures are from a
 quiet 32-core virtual AMD EPYC, seed 1, 10 s, one run each. Runs of one commit differed by 10 to 20% in frames served.
@@ -47,7 +47,7 @@ puts first. Naming X25519 would hide that, but overrule an administrator's polic
 A new gateway used to plan without the holders that it was still dialling, and blame them. It now hangs up on users until each has answered or failed. With 300
 holders it serves after 1.0 to 1.6 s, and none of 80 frames in its first 3 s was late or named a holder. A stalled holder adds up to 2 s.
 
-## Why the goal is missed
+## Why 20 frames a second were missed
 
 | 3,000 holders, 200 settled requests | served | late | with holes |
 |---|---|---|---|
@@ -61,6 +61,39 @@ but plans and orders a pass of thousands of tasks in one go. The link's model th
 230 MB/s. Answers are now timed where they are read (2b4c3e6 has it), but that has not been measured.
 
 What is left on the loop is mostly cache misses: the allocator 24%, sharing pieces among holders 17%, and reviewing open pieces 10%.
+
+## Forty frames a second
+
+The stand-ins had answered in pixels where the order named fewer rays, so the gateway threw their images away. Mended, they showed the loop full at 10 frames a second.
+Each row is one run of `gateway_bench --cores 5 --rate 40` under `perf`, with seed 1, and the stand-ins on two more cores. Eight cores were not to be had.
+No change alters a decision: `dlvr simulate` prints the same figures to the last digit.
+
+| change | served, of 600 | late | first picture, ms (p95) | the loop, µs a result | all threads, ms a frame |
+|---|---|---|---|---|---|
+| `994ef476` | 282 | 9 | 2,078 | 336 | 58 |
+| A Bloom filter before each holder's list of bricks (`ba30eee9`) | 484 | 0 | 664 | 82 | 69 |
+| One sampling for the disk demand of all levels (`4b9f586b`), and cheaper stand-ins; with a debug log | 480 | 0 | 652 | 90 | 69 |
+| A bound before the powers in the search for cuts (`8372cbac`), and the real gateway's allocator setting | 587 | 0 | 524 | 39 | 77 |
+
+Over half of the loop had gone on binary searches of those lists, each a chain of cache misses. Small blocks are never listed, so the runs with blocks of 32³ could not show it.
+Every refusal that was looked at is for lag. A frame that finds refining too dear plans again every 100 ms, so overload itself makes more planning.
+The frames are coarse: 85% of their blocks are at level 3. The benchmark has no users' connections and no catalog, and its holders' disks cost nothing.
+
+## A frame's processor time
+
+**The goal of 100 ms is met only by a full gateway**, as above. With the usual 1.67 settled frames a second and their drags, a real gateway of 100 holders took 293 ms,
+beside another load. `gateway_bench` with 600 holders took 254 ms, of which 54 pass with no frames at all. The real one's profile is flat:
+
+| part | % |
+|---|---|
+| The kernel, waking and switching threads | 22 |
+| The rest of the kernel | 13 |
+| The C library: allocating and copying | 14 |
+| TLS | 7 |
+| Our own code, of which no function has over 3 | 40 |
+
+So our own code alone is over the goal, and having no heartbeats at all would save a fifth at most. Their period was left as it is, since the planner takes 700 ms of silence for doubt.
+Packets were not counted again. What would help is fewer pictures for each settled frame.
 
 ## Not built
 

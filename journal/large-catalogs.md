@@ -61,8 +61,21 @@ The changes were measured only together. The run before had more competition for
 A timestep's summaries take 79 ms from a catalog on loopback, and 6 ms from the gateway's files. The list of datasets still took 4.1 s, hardly less than all homes.
 It may have waited for the recovery that follows a member's restart. That was not looked into.
 
-**Twenty fields were not run to the end.** The file had passed 8.3 GB, or 13 fields, at the last look. The run was then stopped, because the shared machine ran out of memory.
-By arithmetic they take 12.6 GB of the 25.8 that are allowed, or 17.7 if nothing can be packed, and layouts add 0.5.
+## Twenty fields
+
+2,400 timesteps in one dataset, on a real disk, filled twice in 12 minutes each. The file has 12.5 GB of the 25.8 that are allowed, the member 3.7 to 4.2 GB of memory besides, and a gateway 1.4 to 1.9 GB.
+A first frame came 3.8 and 5.1 s after the gateway's start. A killed member needs about a minute to serve again.
+
+Arithmetic had foretold the size, but not this: all homes took 146 s in one run, and had not come after 300 s in the other. etcd 3.4 visits every key of a range before it applies the limit.
+The scrub asked for four keys of all that were left, which is over a million. It now keeps to a timestep's keys, and homes are read in stretches of five reads.
+The two were measured only together, once, on crowded cores, and with 256 stretches where there are now 240:
+
+| | all homes | etcd's processor until then | frames of random timesteps that were not refused, soon after |
+|---|---|---|---|
+| before | not after 62 s | 140 s | 2 of 20 |
+| after | 31 s | 55 s | 18 of 20 |
+
+etcd still took 0.9 cores afterwards, while the gateway was reading summaries. That was not profiled.
 
 ## What is left
 

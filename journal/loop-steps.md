@@ -4,7 +4,7 @@
 
 A gateway's deadlines all run on one event loop, so whatever holds that loop makes every frame late. When 200 of 600 holders left, with one field of
 120 timesteps stored, a timer waited 30 s. The goal: no step over 10 ms, with five such fields on 3,000 holders.
-**Outside frames it is nearly met:** [the last run](#the-second-pass) had two longer steps. Planning a frame for 3,000 holders misses it.
+**Outside frames it is nearly met:** [the last run](#the-third-run) had one longer step. Planning a frame for 3,000 holders misses it.
 
 `bench/gateway/loop_steps.py` runs a real gateway and etcd against stand-in holders, with no frames. A *step* is one handler's thread CPU time. A *delay* is
 how late a timer fired, by the wall clock. All figures are **single runs**, on three cores of a shared virtual machine, mostly beside a compiler. That inflates both.
@@ -112,6 +112,20 @@ The changes were measured only together. Holders now announce their regions in r
 **That did not shorten the start:** the gateway met all 3,000 in 14 s before and in 16 s after, with the stand-ins on its own cores.
 
 `plans_bench` times the director's plans, which run on a worker. With a site lost, one takes 0.4 s for one field, 2.0 s for five and 8.7 s for twenty.
+
+## The third run
+
+The same size at `f4ea5bdf`, on seven cores beside other work. The gateway met all holders in 10.1 s, and had 1.2 GB, or 1.8 at the most.
+Meeting them takes 8 to 13 s of processor, mostly in the key exchange that the system's OpenSSL policy [prescribes](gateway-cores.md#dialling). So the goal of 5 s is missed.
+
+| events | longest step, ms | steps over 10 ms |
+|---|---|---|
+| the start, audits, administration, three reductions, leavers and their return, a stalled catalog, a drain, a lost site, a deletion | 8.7 | 0 |
+| one holder in 30 loses its disk | 47, which was not sampled | 1 |
+| four frames, which no holder answers | 69 | 5 |
+
+A sampled run with two fields had 59 ms for frames, and 14 at the start. The longest stretch is the first frame's beginning, where the sketch is planned, booked and encoded in one go.
+No function has a tenth of it, so only planning off the loop would end it. Listing a silent fleet's events and freeing its pass are the others.
 
 ## What is left
 

@@ -43,6 +43,19 @@ At first a starved holder reported its wait with its old speed. Gateways weigh b
 
 A thread that loses its core while it holds a lock stops the loop too. That is likeliest just as it wakes the loop, so it does that outside all locks, through an `eventfd`.
 
+### Against a holder that is off
+
+Six holders on cores of their own. One has two cores, and the others a third each. Its owner takes both, or it is killed, under 3 frames a second of 1024². The owner got 100%.
+
+| run | starved: median, dB | its worst frames | off: median | its worst frames |
+|---|---|---|---|---|
+| 14 s | 48 | 17 (mean of two) | | |
+| 14 s, niced | 48 | 27 (mean of two) | 48 | 48 |
+| 24 s, no recent frames kept | 48, and a mean of 47.6 | one of 24, and no other under 44 | 48, and a mean of 47.9 | none under 44 |
+
+In the last run, the poor frame was sent within a second of the owner's start. So a starved holder is as good as one that is off, but for that moment: a killed one closes its connections, and a starved one has to be noticed.
+With a hundred other threads waiting for the same cores, one run had a median of 23.5 dB and the next 48.
+
 ## Limits and pauses
 
 A holder has to survive a crash anyway. So it follows any change by starting again, and while it may not work it waits before it opens anything. A paused state inside the
