@@ -11,7 +11,7 @@ a half-loaded and a deleted dataset, three tokens, a revoked one, and a drained 
 |---|---|---|---|
 | `dlvr down`, `dlvr up` | A node of each role, after the start | 1 | not kept |
 | The same | Every process, 0.02 to 1.5 s into the first start | 5 | 2.2 to 3.6 s |
-| `keys renew`, and `install` on eight machines in a random order, 3 s apart | Two machines' nodes, just after their install | 1 | 10 s |
+| `keys renew`, and `install` on eight machines in a random order, 3 s apart | Two machines' nodes, just after their install | 2 | 10 and 12 s |
 | A new site, likewise | The same | 1 | 22 s |
 
 The machines were network namespaces, each with its own Debian and the real packages. A script stood in for systemd, so the unit's sandbox was not tried.
