@@ -13,3 +13,15 @@
 | A grazing ray met one face at two times, in the cut's units and in the block's. | Cuts are put into voxels as the clip box is, and surfaces count time from the ray's true start. That also removed the wider doubt of samples in cut views. |
 
 - **Test.** `EqualTheReferenceWhereRaysStartOnFacesOrRunInThem` crowds cameras, cuts and boxes onto a few planes. It found the last three causes within 90,000 frames. Also `picture_kind_test.cpp`.
+
+Four million more frames, over several builds, found these:
+
+| cause | fix |
+|---|---|
+| A flat ray's nudge off a face was rounded from each scene's own corner, so no block owned the ray. | It is added in the volume's frame. |
+| That nudge could take a ray off its plane of centres, where a plateau had a surface's very value. | A sample's doubt includes it. |
+| The first fix above left a skin where a box shares a high face with the volume. | Such a face lies at infinity. |
+| The two sides dropped different slivers in front of a block, and in scenes that the cut does not touch. | Surfaces drop the first kind, and volumes keep it. All scenes have a cutter wherever a sliver could show. |
+
+After the last fix, 256 fresh seeds (737,000 frames) all passed. Three earlier frames still differ, by 8 to 53 levels (seeds 4070, 5001 and 20010).
+In each, a ray enters the volume at an angle under 10⁻⁸, and the camera's last bits decide where: see [a ray a hair from a face](rays-a-hair-from-a-face.md).
