@@ -11,6 +11,7 @@
 #include <numeric>
 
 #include "common/base/machine.h"
+#include "common/node/loop_meter.h"
 #include "common/node/process.h"
 #include "common/protocol/frame_json.h"
 #include "free_holders.h"
@@ -145,6 +146,7 @@ Async<> play(Node& node, FrameService& frames, SimWorld& world, const std::vecto
   fmt::print("busy: {:.2f} cores, {:.0f}% of the loop, {:.1f} us of it a result; {:.0f} MB of memory\n",
              (after.all_s - before.all_s) / seconds, 100 * (after.loop_s - before.loop_s) / seconds,
              1e6 * (after.loop_s - before.loop_s) / results, metric(node, "process_resident_memory_bytes") / 1e6);
+  node.loop().stop();
 }
 
 // In a process of their own, on the cores that the gateway does not have.
@@ -200,7 +202,8 @@ int run(int argc, char** argv) {
   mallopt(M_MXFAST, 0);  // As `dlvr gateway` does.
   Node node(config);
   FrameService frames(node);
-  run_until_done(node.loop(), play(node, frames, world, addresses));
+  spawn(node.loop(), play(node, frames, world, addresses));
+  LoopMeter(node.loop(), node.metrics()).run();
   std::fflush(stdout);
   std::_Exit(0);
 }
