@@ -66,7 +66,7 @@ the two parts of a second narrow run of `7a3b5d9` had ended (seed 1059). The oth
 
 ## Cold disks, tiles and the new scheduler
 
-Gateways ran commit `3479882`, and holders its near ancestor `9819990`, on seeds 1052, 1121 and 1136. The method is [the manual's](../docs/separate-machines.md#method), with
+Gateways ran commit `3479882`, and holders its near ancestor `9819990`, on seeds 1052, 1121 and 1136. The method is [the earlier one](separate-machines-before-0.3.0.md#method), with
 `--close-views 0.3` and 18 users' machines for the 600. *Capped* is `gateway.link_mbit = 350`, and *jumbo* is packets of 9,000 bytes between holders and gateways.
 On 100 Mbit/s, blending was on.
 
