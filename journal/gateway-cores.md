@@ -77,7 +77,9 @@ No change alters a decision: `dlvr simulate` prints the same figures to the last
 
 Over half of the loop had gone on binary searches of those lists, each a chain of cache misses. Small blocks are never listed, so the runs with blocks of 32³ could not show it.
 Every refusal that was looked at is for lag. A frame that finds refining too dear plans again every 100 ms, so overload itself makes more planning.
-The frames are coarse: 85% of their blocks are at level 3. The benchmark has no users' connections and no catalog, and its holders' disks cost nothing.
+**The goal is still missed.** With fresh seeds, and the rest of the machine busier, the last build served 512 and 506 (seeds 11 and 13), and the first 375 (seed 11). None was late.
+The last build then had about 340 steps of over 10 ms in a run, and the longest took 62 and 80 ms. Three more runs were cut off at 50 s, where a whole one takes 47, and gave no figures.
+The frames are coarse: 85 to 98% of their blocks are at level 3. The benchmark has no users' connections and no catalog, and its holders' disks cost nothing.
 
 ## A frame's processor time
 
