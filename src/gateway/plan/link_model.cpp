@@ -22,10 +22,9 @@ constexpr int kLastingSpells = 3;
 constexpr double kLeastBytesPerS = 5e6 / 8, kDeepRecoverySeconds = 5;
 
 // A machine can take in less from hundreds of holders than from a probe's few. A short burst shows that, if it has to
-// queue at a good share of the peak. It is no passing state, so the figure grows back slowly.
+// queue at no less than this share of the peak. It is no passing state, so the figure grows back slowly.
 constexpr Duration kBurst = 150ms, kShortDelay = 50ms;
-constexpr double kLeastBurstShare = 0.3, kLeastSustainedShare = 0.5, kDelayedOfBurst = 0.6,
-                 kSustainedRecoverySeconds = 600;
+constexpr double kLeastSustainedShare = 0.3, kDelayedOfBurst = 0.6, kSustainedRecoverySeconds = 600;
 
 constexpr size_t kMostWaits = 8;
 constexpr Duration kWaitLasts = 1s;
@@ -96,8 +95,8 @@ void LinkModel::note_answer(HolderId holder, size_t bytes, Duration delay, Time 
 
 void LinkModel::learn_from_burst(const Spell& burst, Time end) {
   const double share = burst.carried(end) / peak();
-  if (burst.is_choked(kDelayedOfBurst) && share >= kLeastBurstShare)
-    sustained_share_ = std::clamp(share, kLeastSustainedShare, sustained_share_);
+  if (burst.is_choked(kDelayedOfBurst) && share >= kLeastSustainedShare)
+    sustained_share_ = std::min(sustained_share_, share);
 }
 
 // The link carries at least what came. If most of that had to queue, it carries no more.

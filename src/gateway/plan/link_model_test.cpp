@@ -52,11 +52,11 @@ TEST_F(Link, BytesThatNobodyExpectsHoldUpASketchToo) {
 TEST_F(Link, AShortBurstThatQueuesBelowThePeakIsRememberedForMinutes) {
   receive(0.1 * kPeak, 300ms, 200, 70ms);
   EXPECT_EQ(link.bytes_per_s(), kPeak);
-  receive(0.7 * kPeak, 200ms, 200, 70ms);
-  EXPECT_NEAR(link.bytes_per_s(), 0.56 * kPeak, 0.01 * kPeak);
-  receive(0.65 * kPeak, 1s, 200, 0ms);
+  receive(0.6 * kPeak, 200ms, 200, 70ms);
+  EXPECT_NEAR(link.bytes_per_s(), 0.48 * kPeak, 0.01 * kPeak);
+  receive(0.55 * kPeak, 1s, 200, 0ms);
   link.recover(1min);
-  EXPECT_LT(link.bytes_per_s(), 0.65 * kPeak);
+  EXPECT_LT(link.bytes_per_s(), 0.55 * kPeak);
   link.recover(10min);
   EXPECT_EQ(link.bytes_per_s(), kPeak);
 }
