@@ -29,6 +29,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [stragglers](stragglers.md) | Who notices a slow holder, and what is sent again? |
 | speed | [ray-caster](ray-caster.md) | How are rays cast? |
 | | [rounding](rounding.md) | When is single precision not enough? |
+| | [error-budget](error-budget.md) | How is the margin of one level shared? |
 | | [beams](beams.md) | How much can neighbouring rays share? |
 | | [partial-images](partial-images.md) | How are they packed, and how precisely? |
 | | [holder-costs](holder-costs.md) | Where did the rest of a holder's time go? |
@@ -36,6 +37,8 @@ One page for each key design decision: the problem, the options with their numbe
 | | [reading-ahead](reading-ahead.md) | How does playback keep cold disks busy? |
 | | [tiles](tiles.md) | How few bytes does a cold view need? |
 | | [fresh-memory](fresh-memory.md) | Where does a large brick get decoded? |
+| | [large-bricks](large-bricks.md) | What do blocks of 64 MB cost, and what did the planner get wrong about them? |
+| | [figures-of-the-parts](figures-of-the-parts.md) | What did each part measure when it was built? |
 | | [network](network.md) | How do nodes talk? |
 | | [measuring](measuring.md) | How does a holder learn its speed, cores and link? |
 | | [gateway-cores](gateway-cores.md) | How many frames can one gateway carry? |
@@ -82,8 +85,11 @@ One page for each key design decision: the problem, the options with their numbe
 | | [idle-views](idle-views.md) | How does a view that is left alone improve? |
 | | [slow-clients](slow-clients.md) | Where does a stale frame wait? |
 | | [viewer-from-anywhere](viewer-from-anywhere.md) | How does the viewer cope with proxies and slow links, and draw slices? |
+| | [short-manual](short-manual.md) | What left the manual, and where did it go? |
 | proof | [checking](checking.md) | How are pictures checked at true size? |
 | | [audit](audit.md) | Which promises were found broken? |
+| | [promise-check](promise-check.md) | Do the promises hold with default settings, under faults and load? |
+| | [upgrading-to-0.4.0](upgrading-to-0.4.0.md) | Does a cluster of 0.3.0 keep everything? |
 | | [steady-tests](steady-tests.md) | What could make a sound build fail its tests? |
 | | [ci](ci.md) | Where did CI's half hour go? |
 | | [real-machines](real-machines.md) | What did real networks and power cuts teach? |

@@ -63,7 +63,8 @@ A price for each holder would spare the frames that do not need the hot ones. It
 
 Gateways on 600 machines probed 100 MB/s from a few holders, and took in 55 from hundreds. Beyond that, users' frames queued behind the holders' answers, and were late. The rule for choked links needs 500 ms, and forgets in 30 s.
 Now a burst of 150 ms that queues lowers the figure for minutes. At four times the load, 76 late requests became none.
-Allowed to fall to 0.3 of the peak, it settled at 35 MB/s and cost rays, so it stops at a half. Twice the backlog on the link for the same price (`0e583c14`) gave 27.4 dB and two late frames, where the default had 33.0 and none.
+Allowed to fall to 0.3 of the peak (`96a2b559`), it settled at 35 MB/s, and cost about 1 dB at ordinary load. Stopped at a half, as in the final series, four times the load had 16 late again, on another seed.
+A promise comes before a decibel, so the release has 0.3. **That combination has not run on 600 machines.** Twice the backlog on the link for the same price (`0e583c14`) gave 27.4 dB and two late frames, where the default had 33.0 and none.
 
 ## Injected slowdowns outlasted their end
 
