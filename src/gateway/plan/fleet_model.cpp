@@ -136,13 +136,17 @@ Tariff FleetModel::tariff(Priority priority, double time_s, double all_s, bool i
   return tariff;
 }
 
-void FleetModel::sample(const Overdue& overdue, Time now) {
+void FleetModel::sample(const Overdue& overdue, const Overdue& of_sketches, Time now) {
   const Duration elapsed = std::min<Duration>(now - std::exchange(sampled_, now), std::chrono::milliseconds(200));
   link.recover(elapsed);
   // A few tasks may be late for reasons of their own.
   constexpr double kFewTasks = 50, kFadeSeconds = 0.5;
-  hidden_wait_s_ = std::max(kLastOverMean * overdue.seconds / (overdue.tasks + kFewTasks),
-                            hidden_wait_s_ * std::exp(-to_seconds(elapsed) / kFadeSeconds));
+  const auto follow = [&](double& wait_s, const Overdue& tasks) {
+    wait_s = std::max(kLastOverMean * tasks.seconds / (tasks.tasks + kFewTasks),
+                      wait_s * std::exp(-to_seconds(elapsed) / kFadeSeconds));
+  };
+  follow(hidden_wait_s_, overdue);
+  follow(hidden_sketch_wait_s_, of_sketches);
   double urgent = 0;
   const double kept = std::exp(-to_seconds(elapsed) / kUsualWaitMemorySeconds);
   for (HolderModel& holder : holders_) {

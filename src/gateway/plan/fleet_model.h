@@ -114,8 +114,9 @@ class FleetModel {
   Tariff tariff(Priority priority, double time_s, double all_s, bool is_extra, Time now) const;
   // How far tasks are behind their forecasts. Queues that nobody reports show in it.
   double hidden_wait_s() const { return hidden_wait_s_; }
+  double hidden_sketch_wait_s() const { return hidden_sketch_wait_s_; }
   // Moves those and the prices. Call it several times a second.
-  void sample(const Overdue& overdue, Time now);
+  void sample(const Overdue& overdue, const Overdue& of_sketches, Time now);
 
   Tuning tuning;
   Prices prices;
@@ -132,7 +133,7 @@ class FleetModel {
   std::vector<std::string> names_;
   std::map<std::string, size_t> groups_;
   std::shared_ptr<RegionMap> regions_ = std::make_shared<RegionMap>();
-  double urgent_share_ = 0, hidden_wait_s_ = 0;
+  double urgent_share_ = 0, hidden_wait_s_ = 0, hidden_sketch_wait_s_ = 0;
   Time sampled_;
 };
 

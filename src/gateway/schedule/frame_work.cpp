@@ -67,8 +67,11 @@ Duration FrameWork::time_needed(const PassPlan& sketch, Time now) const {
   }
   // Other gateways admit frames at the same time, which this one cannot see yet. The fuller the queues, the more.
   const Seconds backlog = fleet.backlog(sketch.priority, now);
+  // A sketch passes the finer work, so that work's delays alone never get a frame refused.
+  const double most_hidden_s =
+      std::max(fleet.hidden_sketch_wait_s(), to_seconds(frame_.times.finish - frame_.times.arrived) / 3);
   const double holders_s = to_seconds(sketch.finish - now - trip) + std::max(backlog[kHolders], backlog[kDisks]) +
-                           std::max(fleet.link.queue_s(now), fleet.hidden_wait_s());
+                           std::max(fleet.link.queue_s(now), std::min(fleet.hidden_wait_s(), most_hidden_s));
   const double all_s = std::max({holders_s, backlog[kGatewayLink] + sketch.demand[kGatewayLink],
                                  fleet.tuning.overshoot * (backlog[kGatewayLoop] + sketch.demand[kGatewayLoop])});
   return trip + from_seconds(all_s + (margin - 1) * own_s + fleet.link.filler_s(now));

@@ -54,6 +54,7 @@ class FrameWork {
   bool is_over() const;
 
   Overdue overdue() const;
+  Overdue overdue_of_sketch() const { return sketch_ ? sketch_->overdue() : Overdue(); }
   // Nothing for a task that is not of a pass under way.
   std::optional<RayGrid> grid_of(TaskId task) const;
   void cancel_all() { sketch_.reset(), finer_.reset(); }

@@ -40,6 +40,13 @@ TEST_F(Overload, SketchesThatAreOverdueOnHoldersThatSeemIdleGetTheNextFrameRefus
   EXPECT_THAT(kinds_for(2), IsEmpty());
 }
 
+TEST_F(Overload, FinerWorkThatIsOverdueGetsNobodyRefused) {
+  scheduler.fleet().sample({.tasks = 1000, .seconds = 2000}, {}, now);
+  request(1);
+  run_to_end(all_draw);
+  EXPECT_THAT(kinds_for(1), testing::Contains(Received::final));
+}
+
 TEST_F(Overload, TheRefusalsEndWithTheOverdueSketches) {
   others_ask(3);
   run_behind(900ms);

@@ -179,9 +179,11 @@ void Scheduler::tick(Time now) {
   fleet_.loop.set_lag(delivery_.lag());
   deliver(now);
   if (now >= sampled_ + 10 * kTick) {
-    Overdue overdue;
-    for (const auto& [id, frame] : frames_) overdue += frame.work ? frame.work->overdue() : Overdue();
-    fleet_.sample(overdue, sampled_ = now);
+    Overdue overdue, of_sketches;
+    for (const auto& [id, frame] : frames_) {
+      if (frame.work) overdue += frame.work->overdue(), of_sketches += frame.work->overdue_of_sketch();
+    }
+    fleet_.sample(overdue, of_sketches, sampled_ = now);
     if (fleet_.prices.is_contended() && spdlog::should_log(spdlog::level::debug)) log_load(fleet_, now);
   }
   for (auto next = frames_.begin(); next != frames_.end();) {
