@@ -85,3 +85,13 @@ The runs touch 114 promises, though not every clause of each. The other 122 rest
 - The viewer, with its rule for showing a sharper picture; the Python client; the loaders' formats.
 - True power cuts, full disks, back-ups, drains and upgrades; security between nodes, and most limits of the API.
 - Learning that a holder is part-time, changes of address, and an owner's limit on memory.
+
+## Repeated at `49f342a9`
+
+In eight runs with seed 7731, **98 promises held, 15 broke and 123 were unchecked**. No pixel or number was wrong, no block lost and no final frame late.
+
+- 52 frames had holes: 12 with no holder's fault, mostly of surfaces with `every_ray`, and 19 for a `colour_by` field lying apart at night.
+- That field also caused 155 `failure` events, and probably one reduction's declared gap.
+- Beside a derivation on the slowest holders, one read of voxels and one repair each outlasted 60 s.
+- Holders limited to 2 Mbit/s were twice missing from `…/holders`, and logged no order for 14 timeouts.
+- A 409 took 2.3 s during a catalog fault.
