@@ -34,3 +34,10 @@ My first run used cheaper views, and nothing failed: the frames had ended before
 `test_failover_at_peak.py` slows every holder sixty times just before its frames come. Sketches that were forecast at 15 ms then take up to 2.3 s on a quiet machine. On a full one, one had not come after 4 s, and its frame was black.
 That is the known breach of holders that slow down at admission, so the test allows for that failure alone. Giving the holders half a core from the start was no cure: a sketch still took 3.98 s.
 Why it takes far more than sixty times its forecast is not known.
+
+## A needless refusal after failover
+
+With holders slowed tenfold at once, the viewer's request was refused by its second gateway in 2 runs of 20. Admission added the delay of all overdue tasks, up to 1.8 s, to a sketch of 0.02 s that would have passed them.
+Finer work's delay now counts for a third of the frame's time at most, and 96 runs of 96 passed.
+
+Slowed sixtyfold, holders still take 2 to 4 s for sketches that are forecast at 0.4, probably since taking and declining the finer passes' orders uses up their processors. Those frames can be black, and that case of the test is an expected failure.

@@ -69,3 +69,17 @@ A promise comes before a decibel, so the release has 0.3. **That combination has
 ## Injected slowdowns outlasted their end
 
 What a slowed holder owed was slept off at the old factor, for up to minutes after `dlvr fault slow H 1`. That is mended, so stragglers in later runs are slightly milder than in earlier ones, and as the workloads mean them.
+
+## What they cost elsewhere
+
+The changes were compared together with the commit before them, `2ee9cbb9`, and not one by one. The two builds ran in turn, on fresh seeds.
+
+| run | before: headline, dB | after | where |
+|---|---|---|---|
+| The main job, without AVX-512 | 31.7, 36.9, 36.0 | 40.7, 31.9, 39.2 (`34209366`) | A machine of its own. Its host took 513 and 623 s of processor from the last two runs after, and 130 and 272 before. The last run before lagged 57 ms. |
+| Close views of large blocks | 19.4, 20.7 | 22.1, 24.9 (`cc633f24`) | 14 cores of a busy machine |
+| Cold disks, blocks of 128³ | 28.3 | 28.1 (`2ef38caf`) | 10 such cores |
+| 40 frames a second, 20 s from a cold start | 17.5, median 30.2 | 18.1, median 29.8 (`76c4a231`) | 24 such cores, on which the fleet measured only 5,000M of effort a second |
+
+On those 24 cores a whole minute at that load gave 22.7 and 30.5 (`2ef38caf`), and on 14, beside another cluster's run, 9.2 with 68 holed frames.
+The worst close views are now mostly from inside the volume. The block around the camera has a stricter rule for doubles, which holds for all of its 256³ voxels. We suspect that, and have not shown it.
