@@ -137,3 +137,19 @@ With holders 300 ms away, a gateway's first frame was refused in about 1 run of 
 a lower bound on the probe changed nothing. The refusals came from `Pass::is_failing`, which scaled the whole forecast by the effort of the first results, before any far holder could answer.
 Leaving the round trip out of that product was not enough (1 of 128). Asking always that the results' pace agree broke the early refusal of a costly sketch, so it is asked only while far holders have yet to answer.
 Neither change was compared on the benchmarks.
+
+## Against 0.3.0
+
+The main job on 32 cores without AVX-512, in turn, on fresh clusters with seeds 40201 to 40203. No run broke a promise.
+
+| | 0.3.0 (`0255c1a`) | `2ef38caf` |
+|---|---|---|
+| headline, dB | 14.8, 6.0, 12.6 | 42.6, 37.0, 37.9 |
+| median, dB | 31.5, 24.9, 31.1 | 48, 48, 48 |
+| first picture, ms (p95) | 860, 1,435, 1,039 | 230, 318, 229 |
+| drag gap, ms (p95) | 787, 1,229, 988 | 178, 209, 178 |
+| refused | 0, 2.5%, 0.3% | none |
+| holders' cores | 15.8, 14.4, 15.3 | 10.2, 12.1, 10.3 |
+| processor time that the host took, s | 28, 2,619, 143 | 17, 259, 62 |
+
+The host's load makes the second pair unfair to 0.3.0. The first version, `a900c90`, was not compared.
