@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <thread>
+#include <condition_variable>
 
 #include "common/base/fault.h"
 #include "common/base/priority.h"
@@ -32,7 +32,7 @@ LimitEnforcer::LimitEnforcer(std::filesystem::path config_file)
   if (const std::time_t now = std::time(nullptr); !limits_.allow_work_at(now)) {
     become_node(config_);
     spdlog::info("{}", limits_.reason_to_rest(now));
-    watch(false);
+    watch(false, {});
   }
   limits_.apply_to(config_);
   keep_to_cores(limits_.most_cores());
@@ -40,12 +40,15 @@ LimitEnforcer::LimitEnforcer(std::filesystem::path config_file)
   if (config_.holder.yields && getsid(0) == getpid() && !serves_this_machine(config_)) set_session_niceness(kNicest);
 }
 
-void LimitEnforcer::follow_changes() const {
-  std::thread([this] { watch(true); }).detach();
+void LimitEnforcer::follow_changes() {
+  watcher_ = std::jthread([this](const std::stop_token& stop) { watch(true, stop); });
 }
 
-void LimitEnforcer::watch(bool may_work) const {
-  for (std::string told;; std::this_thread::sleep_for(kWatchInterval)) {
+void LimitEnforcer::watch(bool may_work, const std::stop_token& stop) const {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any pause;
+  for (std::string told; !pause.wait_for(lock, stop, kWatchInterval, [&] { return stop.stop_requested(); });) {
     try {
       if (limits_.allow_work_at(std::time(nullptr)) == may_work && OwnerLimits::load(config_file_) == limits_) continue;
     } catch (const std::exception& error) {

@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "common/node/config.h"
 #include "holder/owner/limits.h"
@@ -14,24 +15,25 @@ namespace dlvr {
 // use, and to the cluster it is simply off.
 class LimitEnforcer {
  public:
-  // Returns once the holder may work. Make it before any thread, and keep it for the life of the process.
+  // Returns once the holder may work. Make it before any thread.
   explicit LimitEnforcer(std::filesystem::path config_file);
 
   // Within the limits.
   const NodeConfig& config() const { return config_; }
 
   // Call it once the log is set up.
-  void follow_changes() const;
+  void follow_changes();
   [[noreturn]] void start_again() const;
 
  private:
-  [[noreturn]] void watch(bool may_work) const;
+  void watch(bool may_work, const std::stop_token& stop) const;
   void keep_to_cores(int64_t count) const;
 
   const std::filesystem::path config_file_;
   NodeConfig config_;
   const OwnerLimits limits_;
   cpu_set_t all_cores_{};
+  std::jthread watcher_;
 };
 
 }  // namespace dlvr

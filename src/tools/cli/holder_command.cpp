@@ -21,7 +21,7 @@ void keep_freed_memory() {
 
 [[noreturn]] void run_holder(const std::filesystem::path& config_file) {
   keep_freed_memory();
-  const LimitEnforcer enforcer(config_file);
+  LimitEnforcer enforcer(config_file);
   Node node(enforcer.config());
   enforcer.follow_changes();
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20,
