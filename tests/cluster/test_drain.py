@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import operator
 import signal
 import subprocess
 import time
@@ -188,20 +189,26 @@ def move_a_copy_since_the_back_up(cluster: Cluster) -> None:
 
 
 def test_spare_copies_stay_until_a_restored_catalog_is_recovered(start_cluster: StartCluster) -> None:
+    """Either copy may be the spare one: h4's goes on record in place of h1's if h4 has less than its share."""
     cluster = start_cluster(*NO_REPAIR)
     move_a_copy_since_the_back_up(cluster)
+    one = block_bytes_on(cluster.node("h4"))
     only_these_run(cluster, cluster.holders[3:])
     Noise(cluster, side=1, name="forgotten").put_all()
-    heir = cluster.node("h4")
-    before = block_bytes_on(heir)
+
+    def stored() -> list[float]:
+        return [block_bytes_on(cluster.node(name)) for name in ("h1", "h4")]
+
+    before = [one, 2 * one]
     restore(cluster, cluster.holders[:5])
     Noise(cluster, side=3, name="swept").put_all()
-    assert block_bytes_on(heir) > before
+    assert stored()[1] > before[1]
     cluster.run("dataset delete", "swept")
-    wait_for(lambda: block_bytes_on(heir) <= before, "a sweep")
-    assert block_bytes_on(heir) == before
+    wait_for(lambda: all(map(operator.le, stored(), before)), "a sweep")
+    assert stored() == before
     only_these_run(cluster, cluster.holders)
-    wait_for(lambda: block_bytes_on(heir) < before, "the spare copy to go")
+    wait_for(lambda: sum(stored()) < 3 * one, "the spare copy to go")
+    assert sum(stored()) == 2 * one
 
 
 def test_each_check_hands_on_more_of_many_forgotten_timesteps(start_cluster: StartCluster) -> None:
