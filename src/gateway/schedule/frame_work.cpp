@@ -224,6 +224,7 @@ std::optional<Picture> FrameWork::take_picture(Time now) {
   if (is_cut) cut_at_ = now;
   std::optional<Picture> sketch;
   if (sketch_ && (sketch_->is_over() || is_cut)) sketch = sketch_->picture(now);
+  if (sketch && sketch->has_holes) spdlog::debug("a sketch has holes: {}", sketch->summary);
   if (sketch && sketch_->is_over()) sketch_.reset();
   if (sketch && !is_better(*sketch, kept_)) sketch.reset();
 

@@ -40,6 +40,16 @@ TEST_F(Overload, SketchesThatAreOverdueOnHoldersThatSeemIdleGetTheNextFrameRefus
   EXPECT_THAT(kinds_for(2), IsEmpty());
 }
 
+TEST_F(Overload, AHeavySketchHasTheHoldersToItselfUntilItIsDrawn) {
+  add_test_holders(scheduler.fleet(), 6e5);
+  request(std::nullopt);
+  const auto is_finer = [](const SentTask& task) { return task.finest() < kCoarsest; };
+  run_for(100ms, none_answers);
+  EXPECT_TRUE(std::ranges::none_of(sent, is_finer));
+  run_for(50ms, all_draw);
+  EXPECT_TRUE(std::ranges::any_of(sent, is_finer));
+}
+
 TEST_F(Overload, FinerWorkThatIsOverdueGetsNobodyRefused) {
   scheduler.fleet().sample({.tasks = 1000, .seconds = 2000}, {}, now);
   request(1);

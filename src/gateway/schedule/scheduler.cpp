@@ -149,9 +149,11 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   demand[kGatewayLink] = std::max(demand[kGatewayLink], to_seconds(delivery_.time_on_outlet(id)));
   streams_.at(frame->stream).pace.note_sketch(demand, fleet_.backlog(Priority::urgent, now), now);
   update_times(*frame);
-  // The sketch goes alone if someone will see it, or its size matters, or its orders fill the link.
+  // The sketch goes alone at first if someone will see it, or its size matters, or its orders fill the link. A heavy
+  // one stays alone, since the next pass's loans and urgent backups would take the time that it has in hand.
   const Duration all = frame->times.finish - frame->times.arrived;
-  const Duration head_start = frame->seq || !delivery_.has_wide_link(id) ? all / 8 : 0s;
+  Duration head_start = frame->seq || !delivery_.has_wide_link(id) ? all / 8 : 0s;
+  if (from_seconds(sketch.demand[kHolders]) > all / 16) head_start = all;
   work->allow_refining(frame->refine_from, std::max(now + sketch.ordering, frame->times.arrived + head_start));
   work->begin_sketch(std::move(sketch), now);
   if (is_outdated(*frame)) work->stop_refining();
