@@ -25,7 +25,8 @@ A half-written array and one with an empty background can be the same bytes, so 
 ## Arrays of xarray and Dask
 
 0.3.0 went through Dask's graphs and xarray's private layers, and opened files again, to learn what a computed array once was. Each new
-operation escaped that. Now such an array is its values. That gives up some checks: a lost chunk that xarray reads, or an unwritten integer after `astype()`, is saved as it reads.
+operation escaped that. Now such an array is its values. That gives up a check: a lost chunk that xarray reads is saved as it reads.
+So was an unwritten integer after `astype()`, which is [now refused](upgrading-to-0.4.0.md#programs-of-030).
 
 ## A trap
 

@@ -29,9 +29,21 @@ after xarray's `astype` or `where`, the unwritten integers of a NetCDF file load
 
 | cure | verdict |
 |---|---|
-| Trace arrays back to their files again | That is the mechanism that [was deleted](refusing-what-is-ambiguous.md). |
-| Refuse any computed array that holds -32767 or another default fill | A large ordinary field holds one by chance, and packed fills are still missed. |
-| **Say so, and point to `open_volume`** | Chosen. The array has those values in xarray too. |
+| Mask the number as 0.3.0 did, once the file's values and packing confirm it | That is the mechanism that [was deleted](refusing-what-is-ambiguous.md). Without the confirmation, a join would lose true values. |
+| Refuse any computed array that holds -32767 or another default fill | A large ordinary field holds one by chance, as the first 384³ of noise that I tried did. Packed fills are still missed. |
+| Say so, and point to `open_volume` | Tried first, but the answer stays wrong. |
+| **Refuse on a sign, and name the number and both cures** | Chosen. A wrong sign costs an option, and never a value. |
+
+`default_fill.py` knows three signs, in an array that has lost its encoding:
+
+- Its coordinates name a file, and it holds what that variable's default fill unpacks to. Only attributes are read. A variable of floats, or with its own `_FillValue`, clears the array.
+- Its least or greatest value is a default fill. A field that holds one by chance goes beyond it. The greatest number of an array's own unsigned type is taken for saturation.
+- A field with no background ends in planes of one number other than 0. This needs no file, and survives arithmetic.
+
+Other unwritten cells leave no sign if they went through arithmetic, or were packed in a file that no coordinate names. 0.3.0 saved those as values too.
+
+The check is one more pass. Checking 384³ of Dask before an upload took 1.53, 1.55 and 1.53 s, against 1.65, 1.20 and 1.35 s, in alternating runs on a busy machine.
+HDF5 is read through a stream, since a second handle by path can crash NetCDF 4.10. With 4.10.1, 40 checks of an open file with strings, half of them with an external link, did not crash.
 
 ## The size of access, recovery and the loaders
 

@@ -8,8 +8,8 @@
 - **Cost.** The file is opened once more, and its variable is read only if the array holds that number.
 - **Not done.** Masking -32767 or 65535 in every computed array. The second is what a saturated camera gives.
 - **What failed.** Comparing whole steps only: float32 rounds the fill of wider integers by many. The next tester, a model, found that.
-- **Test.** `test_importers.py`: `test_a_cast_that_rounds_the_default_fill_leaves_it_no_data` and `test_coordinates_lead_to_the_default_fill_of_integers_after_where_or_astype`.
-- **Open.** With no coordinates, no fix is possible: a file with another `_FillValue`, in which -32767 is data, gives an identical array, with the same
+- **Not possible.** Masking with no coordinates: a file with another `_FillValue`, in which -32767 is data, gives an identical array, with the same
   attributes and an empty encoding. After arithmetic the fill is some other number. Finite values where the file has none would show that, but
-  `a.where(a != fill, 0)` has those too, and means them. The expected failures are `test_the_default_fill_of_a_file_of_integers_is_no_data_after_a_cast`
-  and `test_the_default_fill_of_a_packed_file_is_no_data_after_arithmetic`.
+  `a.where(a != fill, 0)` has those too, and means them.
+- **Since 0.4.0.** Such an array is [refused, not masked](../upgrading-to-0.4.0.md#programs-of-030).
+- **Test.** `test_default_fill.py`.

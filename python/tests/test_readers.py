@@ -702,15 +702,22 @@ def test_an_array_of_xarray_or_dask_is_its_values_and_only_the_store_is_checked(
         whole(open_volume(tmp_path))
 
 
-def test_the_file_behind_an_array_of_xarray_is_not_opened_again(tmp_path: Path, monkeypatch: Any) -> None:
+def test_the_file_behind_an_array_of_xarray_is_not_opened_by_its_path_again(tmp_path: Path, monkeypatch: Any) -> None:
     """With some releases of NetCDF, closing a second handle that has read strings makes the first one crash."""
     rho = xarray.DataArray(RAMP, {"z": np.arange(5)}, tuple("zyx"), attrs={"valid_min": np.float32(0)})
     xarray.Dataset({"rho": rho, "species": ["H", "He"]}).to_netcdf(tmp_path / "a.nc")
     rho = xarray.load_dataset(tmp_path / "a.nc").rho
     monkeypatch.delattr("netCDF4.Dataset")
-    monkeypatch.delattr("h5py.File")
-    for array in rho, rho + 1:
+    drivers, open_file = [], h5py.h5f.open
+
+    def noting_driver(name: bytes, flags: int, fapl: Any) -> Any:
+        drivers.append(fapl.get_driver())
+        return open_file(name, flags, fapl)
+
+    monkeypatch.setattr("h5py.h5f.open", noting_driver)
+    for array, expected in (rho, []), (rho + 1, [h5py.h5fd.fileobj_driver]):
         np.testing.assert_array_equal(whole(Volume(array, spacing=(1, 1, 1))), array)
+        assert drivers == expected
 
 
 @pytest.mark.parametrize(("number", "gap"), [("{:g} ", "\n"), ("{:.3f}", " ")], ids=["as VTK writes", "fixed point"])

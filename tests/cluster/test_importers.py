@@ -345,7 +345,8 @@ def test_an_edit_does_not_turn_the_default_fill_of_a_packed_file_into_values(rou
     routes.upload(edited).check_refused("never written", "where()")
     routes.upload(edited.where(edited != fill)).check(np.where(RAMP < 300, edited, np.nan))
     edited.encoding.clear()
-    routes.upload(edited).check(edited)
+    routes.upload(edited).check_refused("never written", f"fill_values=[{fill}]")
+    routes.upload(dlvr.Volume(edited, sparse=True)).check(edited)
 
 
 def test_joined_packed_files_with_a_valid_range_load_once_the_user_vouches_for_them(routes):
@@ -354,13 +355,14 @@ def test_joined_packed_files_with_a_valid_range_load_once_the_user_vouches_for_t
     routes.upload(*(dlvr.Volume(step, fill_values=[np.nan]) for step in xarray.concat(files, "time"))).check(*files)
 
 
-def test_a_computed_array_is_its_values(routes):
+def test_a_computed_array_that_breaks_off_is_its_values_once_the_user_says_so(routes):
     packed_like_its_values("a.nc", RAMP.astype("f8"))
     with netCDF4.Dataset("a.nc", "a") as file:
         file["rho"][3:] = np.ma.masked
     read = xarray.load_dataarray("a.nc")
     for computed in 2 * read, read.astype("f4"), read.where(read < 400):
-        routes.upload(computed).check(computed)
+        routes.upload(computed).check_refused("never written", "fill_values=", "sparse=True")
+        routes.upload(dlvr.Volume(computed, sparse=True)).check(computed)
     assert np.isnan(routes.python("a.nc").timesteps[0][3:]).all()
 
 

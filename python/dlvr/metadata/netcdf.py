@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +12,7 @@ import numpy as np
 
 from ..encoding import Encoding, marks_of_no_data, netcdf_default_fill
 from .classic_netcdf import require_whole
+from .default_fill import refuse_default_fill
 from .described import LazyArray, as_slices
 from .surroundings import Group
 from .unwritten import breaks_off
@@ -83,6 +85,8 @@ def xarray_variable(array: Any) -> Variable:
     auxiliary = " ".join(str(name) for name in coordinates if name not in array.dims)
     attributes = {**array.attrs, "coordinates": auxiliary}
     root = Group({str(name): other.variable for name, other in coordinates.items()}, {})
+    if "dtype" not in array.encoding and "_FillValue" not in array.attrs:
+        variable.is_unwritten = partial(refuse_default_fill, array)
     return replace(variable, attributes=attributes, find=find, root=root)
 
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -15,15 +15,17 @@ _TILES_A_SIDE, _LEAST_TILE = 8, 4
 _WINDOW = 256
 
 
+def pieces_in(array: Sliceable, box: Sequence[slice]) -> Iterator[Any]:
+    """Reads a little at a time."""
+    for part in boxes([cut.stop - cut.start for cut in box], ([1] * len(box) + [64, 256, 256])[-len(box) :]):
+        yield array[tuple(slice(cut.start + p.start, cut.start + p.stop) for cut, p in zip(box, part, strict=True))]
+
+
 def holds_only(array: Sliceable, box: Sequence[slice], fill: Any) -> bool:
-    """Reads a little at a time, and no further than the first other value."""
+    """Reads no further than the first other value."""
     if array[tuple((cut.start + cut.stop) // 2 for cut in box)] != fill:
         return False
-    for part in boxes([cut.stop - cut.start for cut in box], ([1] * len(box) + [64, 256, 256])[-len(box) :]):
-        within = tuple(slice(cut.start + p.start, cut.start + p.stop) for cut, p in zip(box, part, strict=True))
-        if np.any(array[within] != fill):
-            return False
-    return True
+    return not any(np.any(piece != fill) for piece in pieces_in(array, box))
 
 
 def _plane(box: Sequence[slice], axis: int, at: int) -> Box:
