@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Callable
-from typing import Any
 
 import numpy as np
 
@@ -15,7 +13,6 @@ from .conventions import interpret
 from .described import Described, Sliceable
 from .hdf5 import h5netcdf_variable, hdf5_variable
 from .netcdf import netcdf_variable, xarray_variable
-from .variable import Variable
 from .zarr_store import zarr_variable
 
 __all__ = ["Described", "Sliceable"]
@@ -38,19 +35,14 @@ def described(array: Sliceable | Described, order: str | None = None) -> Describ
     """`order` is that of the axes, "zyx" or "xyz", if the user has stated it."""
     if isinstance(array, Described):
         return array
-    found = _by_its_library(array, order)
+    kinds = ((kind.__module__.partition(".")[0], kind.__name__) for kind in type(array).__mro__)
+    variable_of = next(filter(None, map(_VARIABLES.get, kinds)), None)
+    found = interpret(variable_of(array), order) if variable_of else _of_no_known_library(array)
     found.field = "" if _GRAPH_KEY.fullmatch(found.field) else found.field
     return found
 
 
-def _reader_of(array: Any) -> Callable[[Any], Variable] | None:
-    kinds = ((kind.__module__.partition(".")[0], kind.__name__) for kind in type(array).__mro__)
-    return next(filter(None, map(_VARIABLES.get, kinds)), None)
-
-
-def _by_its_library(array: Sliceable, order: str | None) -> Described:
-    if variable_of := _reader_of(array):
-        return interpret(variable_of(array), order)
+def _of_no_known_library(array: Sliceable) -> Described:
     if not hasattr(array, "shape") or not hasattr(array, "dtype"):
         raise BadVolume(f"a {type(array).__name__} is no array: it has no shape or dtype")
     if type(array).__module__.partition(".")[0] in ("h5py", "netCDF4"):

@@ -184,10 +184,11 @@ def _coordinate_arrays(variable: Variable, found: Described, order: str | None) 
     for prefix, spell in ("node_coords/", str.upper), ("cell_coords/", str.upper), ("", str.lower), ("", str.upper):
         names = {role: prefix + spell(role) for role in "xyz"}
         # If the field is one of the three, they are a vector's components.
-        around = replace(variable, find=variable.find_above) if variable.name in names.values() else variable
-        by_role = {role: it for role, name in names.items() if (it := around.numbers_named(name)) and it.array.shape}
+        skipped = int(variable.name in names.values())
+        arrays = {role: variable.numbers_named(name, skipped) for role, name in names.items()}
+        by_role = {role: array for role, array in arrays.items() if array and array.array.shape}
         if len(by_role) < 3 or _fill_no_volume(list(by_role.values())):
-            fields += names.values() if len(by_role) == 3 or around is not variable else ()
+            fields += names.values() if len(by_role) == 3 or skipped else ()
             continue
         tries = {tried: _axes_by_arrays(by_role, tried, found) for tried in ([order] if order else grid.ORDERS)}
         if not (fits := [axes for axes in tries.values() if axes]):

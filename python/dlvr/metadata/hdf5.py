@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import itertools
 import math
 import os
 from collections.abc import Callable, Iterator
@@ -17,7 +16,7 @@ from ..encoding import Encoding, netcdf_default_fill
 from ..errors import BadVolume
 from .described import as_slices
 from .surroundings import is_bare_dimension
-from .unwritten import breaks_off, has_empty_part
+from .unwritten import breaks_off, chunks_meeting, has_empty_part
 from .variable import Variable
 
 # Objects or attributes at a file's root that show it to be FLASH's, Athena++'s, Parthenon's, GAMER's, Chombo's or GDF.
@@ -100,9 +99,8 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
 def _lacks_chunk(array: Any, box: list[slice]) -> bool:
     if array.id.get_num_chunks() == math.prod(-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True)):
         return False
-    cuts = zip(box, array.chunks, strict=True)
     try:
-        for corner in itertools.product(*(range(cut.start // n * n, cut.stop, n) for cut, n in cuts)):
+        for corner in (tuple(np.multiply(index, array.chunks)) for index, _ in chunks_meeting(box, array.chunks)):
             array.id.read_direct_chunk(corner)  # Asking for its address searches all the others.
     except (OSError, RuntimeError, ValueError):
         return True
@@ -173,7 +171,7 @@ def _variable(array: Any) -> Variable:
     scales: list[Any] = [axis[0] if len(axis) else None for axis in array.dims]
     names = [axis.label or (_last_part(scale) if scale else "") for axis, scale in zip(array.dims, scales, strict=True)]
 
-    def find(name: str, skipped: int = 0) -> Variable | None:
+    def find(name: str, skipped: int) -> Variable | None:
         attached = [scale for scale, its_name in zip(scales, names, strict=True) if its_name == name]
         for other in (*attached, *(group.get(name) for group in groups[skipped:])):
             if isinstance(other, h5py.Dataset) and other.shape is not None:
@@ -188,9 +186,8 @@ def _variable(array: Any) -> Variable:
         unwritten = [fill for fill in netcdf_default_fill(array.attrs, array.dtype) if fill == float(array.fillvalue)]
         return Encoding.of(array.attrs, array.dtype, unwritten)
 
-    above = [group.attrs for group in groups]
-    variable = Variable(array, _last_part(array), names, array.attrs, encoding, find, above, array.file.filename)
-    return replace(variable, find_above=lambda name: find(name, 1), group=groups[0].name if groups else "")
+    above, place = [group.attrs for group in groups], groups[0].name if groups else ""
+    return Variable(array, _last_part(array), names, array.attrs, encoding, find, above, array.file.filename, place)
 
 
 def _whole_files(array: Any) -> Iterator[str]:

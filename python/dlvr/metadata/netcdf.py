@@ -57,7 +57,7 @@ def _netcdf_variable(array: Any) -> Variable:
             array.set_auto_mask(masks)
             array.set_auto_scale(scales)
 
-    def find(name: str, skipped: int = 0) -> Variable | None:
+    def find(name: str, skipped: int) -> Variable | None:
         others = (group.variables[name] for group in groups[skipped:] if name in group.variables)
         return next(map(_netcdf_variable, others), None)
 
@@ -67,7 +67,7 @@ def _netcdf_variable(array: Any) -> Variable:
     attributes, dtype = array.__dict__, np.dtype(array.dtype)
     stored, above = LazyArray(array.shape, dtype, read_stored), [group.__dict__ for group in groups]
     variable = Variable(stored, array.name, array.dimensions, attributes, encoding, find, above, groups[0].filepath())
-    return replace(variable, find_above=lambda name: find(name, 1), group=groups[0].path)
+    return replace(variable, group=groups[0].path)
 
 
 def xarray_variable(array: Any) -> Variable:
@@ -75,8 +75,8 @@ def xarray_variable(array: Any) -> Variable:
     require_whole(Path(array.encoding.get("source", "")))
     coordinates = getattr(array, "coords", {})
 
-    def find(name: str) -> Variable | None:
-        if name not in coordinates:
+    def find(name: str, skipped: int) -> Variable | None:
+        if skipped or name not in coordinates:
             return None
         other = coordinates[name].variable
         return _xarray_variable(_as_numbers(other) if other.dtype.kind in "MmO" else other, name)
@@ -105,7 +105,7 @@ def _as_numbers(times: Any) -> Any:
 
 def _xarray_variable(array: Any, name: str) -> Variable:
     dimensions, path = [str(dimension) for dimension in array.dims], str(array.encoding.get("source", ""))
-    return Variable(array, name, dimensions, array.attrs, lambda: _what_is_left(array), lambda _: None, path=path)
+    return Variable(array, name, dimensions, array.attrs, lambda: _what_is_left(array), lambda *_: None, path=path)
 
 
 def _what_is_left(array: Any) -> Encoding:

@@ -40,10 +40,15 @@ def _long_axes(box: Sequence[slice]) -> list[int]:
     return [axis for axis, cut in enumerate(box) if cut.stop - cut.start > 1]
 
 
-def _tiles(cut: slice, chunk: int | None) -> list[slice]:
-    if chunk:
-        starts = range(cut.start // chunk * chunk, cut.stop, chunk)
-        return [slice(max(at, cut.start), min(at + chunk, cut.stop)) for at in starts]
+def chunks_meeting(box: Sequence[slice], sides: Sequence[int]) -> Iterator[tuple[tuple[int, ...], Box]]:
+    """Each one's index, and the part of the box that it holds."""
+    along = list(zip(box, sides, strict=True))
+    for index in itertools.product(*(range(cut.start // side, -(-cut.stop // side)) for cut, side in along)):
+        cuts = zip(index, along, strict=True)
+        yield index, tuple(slice(max(n * side, cut.start), min(n * side + side, cut.stop)) for n, (cut, side) in cuts)
+
+
+def _tiles(cut: slice) -> list[slice]:
     size = cut.stop - cut.start
     count = max(min(size // _LEAST_TILE, _TILES_A_SIDE), 1)
     return [slice(cut.start + size * n // count, cut.start + size * (n + 1) // count) for n in range(count)]
@@ -56,7 +61,7 @@ def has_empty_part(array: Sliceable, box: Sequence[slice], fill: Any, chunks: Se
         for axis in _long_axes(box)
         for at in np.flatnonzero(_middle_line(array, box, axis) == fill)
     )
-    tiles = itertools.product(*(_tiles(cut, chunks[axis] if chunks else None) for axis, cut in enumerate(box)))
+    tiles = (part for _, part in chunks_meeting(box, chunks)) if chunks else itertools.product(*map(_tiles, box))
     return any(holds_only(array, part, fill) for part in itertools.chain(planes, tiles))
 
 

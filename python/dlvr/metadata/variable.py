@@ -39,7 +39,7 @@ class Variable:
     dimensions: Sequence[str]  # "" for one with no name.
     attributes: Mapping[str, Any]
     encoding: Callable[[], Encoding]
-    find: Callable[[str], Variable | None]  # Another array, in its group or in one above.
+    find: Callable[[str, int], Variable | None]  # Another array, in its group or above, but for so many inner groups.
     group_attributes: Sequence[Mapping[str, Any]] = ()  # Innermost first.
     path: str = ""
     group: str = ""
@@ -47,7 +47,6 @@ class Variable:
     is_unwritten: FinderOfUnwritten = nothing_is_unwritten  # This and the next two are those of Described.
     other_files: Sequence[str] = ()
     raw_offset: int | None = None
-    find_above: Callable[[str], Variable | None] = lambda name: None  # As `find`, but not in its own group.
 
     def text(self, *names: str) -> str:
         """The first of these attributes that it has."""
@@ -79,8 +78,8 @@ class Variable:
         heights = coordinates * -1.0 if is_implied or positive == "down" else coordinates
         return replace(Extent.of(heights, units, are_edges=are_edges), is_implied_depth=is_implied)
 
-    def numbers_named(self, name: str) -> Variable | None:
-        found = self.find(name) if name else None
+    def numbers_named(self, name: str, skipped_groups: int = 0) -> Variable | None:
+        found = self.find(name, skipped_groups) if name else None
         return found if found and np.dtype(found.array.dtype).kind in "fiu" and 0 not in found.array.shape else None
 
     def inherited(self, name: str) -> Any:

@@ -20,7 +20,7 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..pieces import Box, boxes
 from .described import LazyArray, as_slices
-from .unwritten import breaks_off
+from .unwritten import breaks_off, chunks_meeting
 from .variable import Variable
 
 # A field is cut off at a face if it has this many values there, and this share of those that it has two layers within.
@@ -95,19 +95,6 @@ def _finder_of_chunks(array: Any) -> Callable[[tuple[int, ...]], bool]:
     return is_stored
 
 
-def _chunks_meeting(array: Any, box: Sequence[slice]) -> Iterator[tuple[tuple[int, ...], Box]]:
-    """Each one's index, and the part of the box that it holds."""
-    along = [
-        [
-            (n, slice(max(n * side, cut.start), min(n * side + side, cut.stop)))
-            for n in range(cut.start // side, -(-cut.stop // side))
-        ]
-        for cut, side in zip(box, array.chunks, strict=True)
-    ]
-    for chunk in itertools.product(*along):
-        yield tuple(n for n, _ in chunk), tuple(cut for _, cut in chunk)
-
-
 def _stored_chunk(array: Any, index: tuple[int, ...]) -> bytes | None:
     if _has_library_2(array):
         return next((bytes(array.chunk_store[key]) for key in _keys_in_library_2(array, index)), None)
@@ -123,7 +110,7 @@ def _require_whole_blosc(array: Any, index: tuple[int, ...]) -> None:
         raise BadVolume(f"its chunk {index} is cut short or damaged. Copy it again.")
 
 
-def _checker_of_chunks(array: Any) -> Callable[[Any], None]:
+def _guarded(array: Any) -> LazyArray:
     """zarr trusts a shard's index, and Blosc a chunk's header. Neither notices that the rest is cut short."""
     compressors = [array.compressor] if _has_library_2(array) else array.compressors
     require_whole: Callable[[tuple[int, ...]], object]
@@ -132,22 +119,13 @@ def _checker_of_chunks(array: Any) -> Callable[[Any], None]:
     elif compressors and "Blosc" in type(compressors[-1]).__name__:
         require_whole = functools.cache(functools.partial(_require_whole_blosc, array))
     else:
-        return lambda key: None
-
-    def check(key: Any) -> None:
-        cuts = [slice(None)] * len(array.shape) if key is ... else as_slices(key)
-        box = [slice(*cut.indices(n)) for cut, n in zip(cuts, array.shape, strict=True)]
-        for index, _ in _chunks_meeting(array, box):
-            require_whole(index)
-
-    return check
-
-
-def _guarded(array: Any) -> LazyArray:
-    check = _checker_of_chunks(array)
+        return LazyArray(array.shape, array.dtype, array.__getitem__)
 
     def read(key: Any) -> Any:
-        check(key)
+        cuts = [slice(None)] * len(array.shape) if key is ... else as_slices(key)
+        box = [slice(*cut.indices(n)) for cut, n in zip(cuts, array.shape, strict=True)]
+        for index, _ in chunks_meeting(box, array.chunks):
+            require_whole(index)
         return array[key]
 
     return LazyArray(array.shape, array.dtype, read)
@@ -178,7 +156,7 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
     box, fill, values, is_stored = as_slices(key), array.fill_value or 0, _guarded(array), _finder_of_chunks(array)
     if not is_data(fill):
         return False
-    chunks = dict(_chunks_meeting(array, box))
+    chunks = dict(chunks_meeting(box, array.chunks))
     if hidden := _hidden_chunks(array):
         parts = (values[part] == fill for part in chunks.values())
         return any(part[inner].all() for part in parts for inner in boxes(part.shape, hidden))
@@ -200,10 +178,9 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
 
 def zarr_variable(array: Any) -> Variable:
     # For an absent chunk, zarr 2 then gives unset memory. zarr 3 gives zeros, and leaves out chunks of those.
-    if _has_library_2(array) and array.fill_value is None:
-        chunks = _chunks_meeting(array, [slice(0, n) for n in array.shape])
-        if not all(any(_keys_in_library_2(array, index)) for index, _ in chunks):
-            raise BadVolume(_NO_FILL_VALUE)
+    needs_all = _has_library_2(array) and array.fill_value is None
+    if needs_all and not all(any(_keys_in_library_2(array, index)) for index in np.ndindex(array.cdata_shape)):
+        raise BadVolume(_NO_FILL_VALUE)
     return replace(_variable(array), is_unwritten=functools.partial(_is_unwritten, array))
 
 
@@ -225,12 +202,11 @@ def _variable(array: Any) -> Variable:
     names = getattr(getattr(array, "metadata", None), "dimension_names", None) or attributes.get("_ARRAY_DIMENSIONS")
     dimensions = [name or "" for name in names or [""] * len(array.shape)]
 
-    def find(name: str, skipped: int = 0) -> Variable | None:
+    def find(name: str, skipped: int) -> Variable | None:
         others = (group[name] for group in groups[skipped:] if name in group)
         return next((_variable(other) for other in others if isinstance(other, zarr.Array)), None)
 
     encoding = functools.partial(_encoding, array)
     above = [dict(group.attrs) for group in groups]
     variable = Variable(_guarded(array), array.path.rpartition("/")[2], dimensions, attributes, encoding, find, above)
-    variable.root = groups[-1] if groups else None
-    return replace(variable, find_above=lambda name: find(name, 1), group=array.path.rpartition("/")[0])
+    return replace(variable, root=groups[-1] if groups else None, group=array.path.rpartition("/")[0])

@@ -16,7 +16,7 @@ from typing import Any
 from ..errors import BadVolume
 from ..metadata import Described, Sliceable, classic_netcdf, described
 from ..volume import Volume, require_order
-from .arrays import OTHER_FORMATS, OpenArrays, is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr
+from .arrays import OTHER_FORMATS, is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr
 from .bov import read_bov
 from .fits_cubes import UNPACKERS, read_fits
 from .nrrd_grids import read_nrrd
@@ -76,10 +76,11 @@ def _choose(arrays: Mapping[str, Sliceable | Described], wanted: str | None) -> 
 
 
 def _open_array(wanted: str | None, order: str | None, path: Path) -> Described:
-    arrays = _reader_of(path, wanted)(path)
-    found = described(_choose(arrays, wanted), order)
-    if isinstance(arrays, OpenArrays):
-        weakref.finalize(found, arrays.close)
+    reader = _reader_of(path, wanted)
+    array: Any = _choose(reader(path), wanted)
+    found = described(array, order)
+    if reader is read_netcdf:
+        weakref.finalize(found, array.group().close)
     return found
 
 

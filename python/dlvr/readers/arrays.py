@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -115,17 +115,9 @@ def read_zarr(path: Path) -> dict[str, Any]:
     return dict(walk("", zarr.open(str(root), mode="r", path="/".join(path.relative_to(root).parts))))
 
 
-class OpenArrays(dict[str, Any]):
-    """Of a file that stays open until it is closed, even when nothing uses it any more."""
-
-    def __init__(self, arrays: dict[str, Any], close: Callable[[], None]) -> None:
-        super().__init__(arrays)
-        self.close = close
-
-
-def read_netcdf(path: Path) -> OpenArrays:
+def read_netcdf(path: Path) -> dict[str, Any]:
+    """The file stays open until it is closed, even when nothing uses it any more."""
     import netCDF4
 
     classic_netcdf.require_whole(path)
-    file = netCDF4.Dataset(path)
-    return OpenArrays(file.variables, file.close)
+    return dict(netCDF4.Dataset(path).variables)
