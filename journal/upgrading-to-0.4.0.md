@@ -47,21 +47,25 @@ HDF5 is read through a stream, since a second handle by path can crash NetCDF 4.
 
 ## The size of access, recovery and the loaders
 
-The aim was 1,500 lines fewer than in 0.3.0. It is missed. Lines without tests:
+The aim was 1,500 lines fewer than in 0.3.0. It is missed. These are lines by `wc -l`, without tests.
+Python's loading is `metadata/`, `readers/`, `encoding`, `grid`, `quantities`, `series`, `serving`, `upload` and `volume`.
 
 | | 0.3.0 | 0.4.0 |
 |---|---|---|
 | `gateway/access` | 3,301 | 2,217 |
 | `gateway/recovery` | 1,482 | 1,539 |
 | `tools/formats` | 1,583 | 506 |
-| Python's loading | 3,535 | 4,604 |
+| Python's loading | 3,535 | 4,670 |
 | Their parts in other folders: `token_hash`, `catalog_terms`, `recovering` | 0 | 195 |
-| all | 9,901 | 9,061 |
+| all | 9,901 | 9,127 |
 
-Of Python's growth, 585 lines are new features: joined parts and spherical grids. Reading the rest showed no dead code, and these candidates:
+Of Python's growth, 585 lines are new features: joined parts and spherical grids. Refusing unwritten integers took 103.
+A second reading of both loaders, in search of 400 lines, found 37 of repeated logic, no dead code, and these candidates:
 
 | candidate | lines, about | why it stays |
 |---|---|---|
 | Send `.npy` and raw files through Python too. The checks of files' names exist in both languages. | 200 | They load with no Python today, and are checked on all cores. |
+| Let netCDF4 notice a classic file that is cut short, by opening it as an image in memory | 50 | It refused all 54 cut files, but also 24 of the 54 whole ones. |
+| Have Python serve contiguous arrays too | 45 | [One process is a ceiling](one-reader.md#a-wrong-guess). |
 | Guess no description for blocks of 0.2.0 | 25 | It is the only way back for them after a lost catalog. |
 | Drop the roll call of gateways' sessions | 170 | A dead gateway would block revocations once its witnesses had left. |
