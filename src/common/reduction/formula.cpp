@@ -108,8 +108,32 @@ class Parser {
       if (found == kOperators[rank].end()) return;
       if (rank == 0 && !is_first) refuse("comparisons cannot be chained: multiply them, each in brackets");
       read_operators(rank + 1);
-      add(found->second);
+      if (found->second == Formula::DIVIDE) {
+        add_division();
+      } else {
+        add(found->second);
+      }
     }
+  }
+
+  // Dividing is slow. Both ways round it give the same bits.
+  void add_division() {
+    Formula::Step* const divisor = number_on_top();
+    if (!divisor) return add(Formula::DIVIDE);
+    Formula::Step& dividend = *formula_.mutable_steps(formula_.steps_size() - 2);
+    if (dividend.operation() == Formula::NUMBER) {
+      dividend.set_number(dividend.number() / divisor->number());
+      return drop_number();
+    }
+    int twos = 0;
+    if (std::frexp(divisor->number(), &twos) != 0.5 || !std::isnormal(divisor->number())) return add(Formula::DIVIDE);
+    divisor->set_number(1 / divisor->number());
+    add(Formula::MULTIPLY);
+  }
+
+  void drop_number() {
+    formula_.mutable_steps()->RemoveLast();
+    --stacked_;
   }
 
   // As in Python, -a**-b**c is -(a**(-(b**c))).
@@ -135,8 +159,7 @@ class Parser {
     read_factor();
     const double power = number_on_top() ? number_on_top()->number() : HUGE_VAL;
     if (std::abs(power) > kMaxWholePower || power != std::floor(power)) return add(Formula::POWER);
-    formula_.mutable_steps()->RemoveLast();
-    --stacked_;
+    drop_number();
     add(Formula::WHOLE_POWER, static_cast<int>(power));
   }
 

@@ -21,7 +21,8 @@ wire::Formula parsed(const std::string& text) {
 
 std::string repeated(const std::string& text, int times) { return times == 0 ? "" : text + repeated(text, times - 1); }
 
-// Any bits, small numbers, and small whole ones.
+// Any bits, small numbers, and small whole ones. The first fifth are nearly all positive, so that a voxel's run takes
+// the short ways on one target and not on another.
 std::vector<float> some_floats(unsigned seed) {
   std::mt19937 random(seed);
   std::vector<float> values(100'003);
@@ -29,6 +30,7 @@ std::vector<float> some_floats(unsigned seed) {
     const float small = std::normal_distribution<float>(0, 5)(random);
     value =
         std::array{std::bit_cast<float>(static_cast<uint32_t>(random())), small, std::round(small) + 0}[random() % 3];
+    if (&value < &values[values.size() / 5] && random() % 64 > 0) value = std::abs(small);
   }
   return values;
 }
@@ -42,6 +44,7 @@ TEST(Evaluator, AgreesWithTheCLibraryAndHasTheSameBitsOnEveryTarget) {
       {"exp(a) * b", [](double a, double b) { return std::exp(a) * b; }},
       {"a**b", [](double a, double b) { return std::pow(a, b); }},
       {"-a**2 - b - 2**-1**2 * a / b / 3", [](double a, double b) { return -(a * a) - b - 0.5 * a / b / 3; }},
+      {"a / 4 + b / 0.5 / 3 + 5 / 3 / (1 / 2)", [](double a, double b) { return a / 4 + b / 0.5 / 3 + 10 / 3.0; }},
       {"where(a < b, sqrt(a), abs(b)**0)", [](double a, double b) { return a < b ? std::sqrt(a) : 1; }},
       {"maximum(a, sqrt(b))", [](double a, double b) { return b < 0 ? NAN : std::max(a, std::sqrt(b)); }},
       {"minimum(a, b) * ((a <= b) + 2 * (a >= b) + 4 * (a > b) + 8 * (a == b) + 16 * (a != b))",
