@@ -201,19 +201,20 @@ def has_moved_copies(record: Record) -> bool:
 
 
 def check_unsent(record: Record, frame: Message) -> Iterator[str]:
-    """Work that was never sent names the block's own holders. Repair may have moved some of its copies since."""
+    """Work that was never sent names the holders of the block or its colours. Repair may have moved copies since."""
     blamed: dict[int, set[str]] = {}
     for event in frame.fields["events"]:
         for block in event["blocks"] if event["sent_ms"] is None else []:
             blamed.setdefault(block, set()).add(event["holder"])
     request = frame.fields["request"]
+    datasets = [each["dataset"] for each in (request, request.get("colour_by")) if each]
     for block, names in itertools.islice(blamed.items(), 4):
-        path = f"/v1/datasets/{request['dataset']}/timesteps/{request['timestep']}/blocks/{block}/holders"
-        live = {home["holder"] for home in record.cluster.call("GET", path).json()}
-        if len(live) != COPIES or len(names) < COPIES or live <= names:
+        paths = (f"/v1/datasets/{name}/timesteps/{request['timestep']}/blocks/{block}/holders" for name in datasets)
+        homes = [{home["holder"] for home in record.cluster.call("GET", path).json()} for path in paths]
+        if len(names) < COPIES or any(len(live) != COPIES or live <= names for live in homes):
             continue
-        if not (names & live and has_moved_copies(record)):
-            yield f"unsent work on block {block} is blamed on {sorted(names)}, and its holders are {sorted(live)}"
+        if not (any(names & live for live in homes) and has_moved_copies(record)):
+            yield f"unsent work on block {block} is blamed on {sorted(names)}, and its holders are {homes}"
 
 
 def check_events(record: Record) -> Iterator[str]:

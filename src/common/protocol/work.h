@@ -13,6 +13,9 @@
 #include "common/view/view.h"
 
 namespace dlvr {
+namespace wire {
+class Detour;
+}  // namespace wire
 
 using FrameId = uint64_t;  // Unique within one gateway process.
 using TaskId = uint32_t;   // Unique within one frame.
@@ -57,6 +60,7 @@ struct Lender {
   HolderId id = 0;
   std::string name, address, ticket;
   bool of_colours = false;
+  std::shared_ptr<const wire::Detour> detour;  // Null if it takes calls.
 };
 
 // Some stripes of one partial image.

@@ -112,6 +112,7 @@ void encode_task(const Task& task, wire::Task& message) {
     added.set_address(lender.address);
     added.set_ticket(lender.ticket);
     added.set_of_colours(lender.of_colours);
+    if (lender.detour) *added.mutable_detour() = *lender.detour;
   }
 }
 
@@ -146,8 +147,10 @@ std::vector<Level> decode_levels(const wire::Task& message, int64_t count) {
 std::vector<Lender> decode_lenders(const wire::Task& message) {
   require_wire(message.lenders().empty() || message.region() == 0, "list of lenders");
   std::vector<Lender> lenders;
-  for (const wire::Lender& lender : message.lenders())
+  for (const wire::Lender& lender : message.lenders()) {
     lenders.push_back({0, lender.name(), lender.address(), lender.ticket(), lender.of_colours()});
+    if (lender.has_detour()) lenders.back().detour = std::make_shared<const wire::Detour>(lender.detour());
+  }
   return lenders;
 }
 

@@ -1,5 +1,6 @@
 #include "gateway/frames/loan_desk.h"
 
+#include "common/net/detours.h"
 #include "common/net/ticket.h"
 #include "common/protocol/convert.h"
 
@@ -21,7 +22,8 @@ wire::LoanTerms terms_for(const Subject& subject, const Task& task, const Lender
 
 }  // namespace
 
-LoanDesk::LoanDesk(Node& node, LoanDirectory& directory) : fleet_(node.fleet()), directory_(directory) {
+LoanDesk::LoanDesk(Node& node, LoanDirectory& directory)
+    : fleet_(node.fleet()), detours_(node.detours()), directory_(directory) {
   node.router().on<wire::Lending>(Role::holder,
                                   [this](const Incoming<wire::Lending>& in) { take(*in.from, in.message); });
   fleet_.on_liveness([this](const FleetMember& member) { enrol(member); });
@@ -31,7 +33,7 @@ LoanDesk::LoanDesk(Node& node, LoanDirectory& directory) : fleet_(node.fleet()),
   });
 }
 
-// A detour takes longer than a frame can wait.
+// A loan by a detour would speed no frame up. Only colours come that way, since nothing can be drawn without them.
 void LoanDesk::enrol(const FleetMember& member) {
   if (member.is_dialable && keys_.contains(member.id)) directory_.add_lender(member.id);
 }
@@ -58,6 +60,8 @@ std::optional<Order> LoanDesk::with_tickets(HolderId borrower, const Order& orde
       if (!bearer || !member || key == keys_.end()) continue;  // It has just gone, and the borrower passes over it.
       lender.name = member->name;
       lender.address = member->address;
+      if (auto detour = detours_.to(lender.id))
+        lender.detour = std::make_shared<const wire::Detour>(std::move(*detour));
       lender.ticket = make_ticket(key->second, bearer->name, terms_for(*order.subject, task, lender));
     }
   }

@@ -22,6 +22,7 @@ class LoanDesk {
   void take(const Connection& from, const wire::Lending& message);
 
   Fleet& fleet_;
+  Detours& detours_;
   LoanDirectory& directory_;
   std::unordered_map<HolderId, std::string> keys_;
 };

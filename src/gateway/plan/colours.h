@@ -11,6 +11,10 @@ namespace dlvr {
 
 RegionMap::Holders region_holders(const FleetModel& fleet, const ReadyTimestep& timestep, Level finest, BlockId corner);
 
+// As they are on record now.
+ReadyTimestep::Homes homes_of(const ReadyTimestep& colours);
+bool have_all_failed(const FleetModel& fleet, const Replicas& homes);
+
 // To a task of whole blocks, for this holder.
 void add_colours(const FleetModel& fleet, const ReadyTimestep& colours, HolderId holder, Task& task);
 

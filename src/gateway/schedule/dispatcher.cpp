@@ -4,6 +4,8 @@
 #include <bit>
 #include <functional>
 
+#include "gateway/plan/colours.h"
+
 namespace dlvr {
 namespace {
 
@@ -61,6 +63,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     attempts_.back().borrows = !task.lenders.empty();
     attempts_.back().is_hopeless = share.is_hopeless(task.time_left, fleet_.tuning);
     attempts_.back().region = task.region;
+    attempts_.back().has_lost_colours = !task.region && has_lost_colours(drawing.estimate.piece);
     fleet_.loop.open(task.priority);
     if (is_first) tally_.effort += task.effort, tally_.effort_out += task.effort;
     if (is_early && task.priority < Priority::background)
@@ -148,7 +151,17 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(Time now) {
 
 std::vector<Drawer> Dispatcher::candidates(DrawingId id) const {
   const Drawing& drawing = drawings_[id];
-  return assigner_.candidates(drawing.estimate.piece, drawing.estimate.finest, drawing.lacking);
+  std::vector<Drawer> drawers = assigner_.candidates(drawing.estimate.piece, drawing.estimate.finest, drawing.lacking);
+  if (has_lost_colours(drawing.estimate.piece)) std::erase_if(drawers, [](const Drawer& one) { return !one.region; });
+  return drawers;
+}
+
+bool Dispatcher::has_lost_colours(const Piece& piece) const {
+  if (!frame_.timestep.colours) return false;
+  const ReadyTimestep::Homes homes = homes_of(*frame_.timestep.colours);
+  return std::ranges::any_of(ranked_view_.entries(piece), [&](const RankedView::Entry& entry) {
+    return have_all_failed(fleet_, (*homes)[ranked_view_.ranking()[entry.rank].id]);
+  });
 }
 
 std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Time now) {
@@ -195,11 +208,15 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   return attempt.drawing;
 }
 
-// A holder is blamed only for the copies that it lacks. The other blocks are asked for again if there is time, and
+// A holder is blamed only for its own copies that it lacks. The other blocks are asked for again if there is time, and
 // otherwise this was the try during which their time ran out.
 void Dispatcher::note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now) {
   Drawing& drawing = drawings_[attempt.drawing];
-  drawing.lacking.push_back({attempt.holder, attempt.region});
+  if (attempt.has_lost_colours) {
+    lacking.clear();
+  } else {
+    drawing.lacking.push_back({attempt.holder, attempt.region});
+  }
   std::ranges::sort(lacking);
   const auto is_lacking = [&](const RankedView::Entry& entry) {
     return std::ranges::binary_search(lacking, ranked_view_.ranking()[entry.rank].id);
@@ -209,7 +226,8 @@ void Dispatcher::note_absent(const Attempt& attempt, std::vector<BlockId> lackin
   if (attempt.region) {
     drawing.failures.push_back(
         {EventKind::failure, attempt.holder, attempt.sent, now, attempt.priority, Excuse::early});
-  } else if (piece.size() == 1 || std::ranges::all_of(ranked_view_.entries(piece), is_lacking)) {
+  } else if (!attempt.has_lost_colours &&
+             (piece.size() == 1 || std::ranges::all_of(ranked_view_.entries(piece), is_lacking))) {
     drawing.failures.push_back({EventKind::failure, attempt.holder, attempt.sent, now});
   } else if (now + shortest_try > times_.finish) {
     drawing.failures.push_back({EventKind::timeout, attempt.holder, attempt.sent, Time::max(), attempt.priority,
@@ -233,9 +251,11 @@ void Dispatcher::blame_replicas(DrawingId id, Time now) {
   Drawing& drawing = drawings_[id];
   if (drawing.replicas_failed) return;
   drawing.replicas_failed = now;
-  drawing.homes_then = frame_.timestep.replicas;
-  for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
-    fleet_.make_room_for(std::ranges::max(assigner_.replicas(entry)));
+  const Piece& piece = drawing.estimate.piece;
+  const bool is_for_colours = piece.size() == 1 && has_lost_colours(piece);
+  drawing.homes_then = is_for_colours ? homes_of(*frame_.timestep.colours) : frame_.timestep.replicas;
+  for (const RankedView::Entry& entry : ranked_view_.entries(piece)) {
+    fleet_.make_room_for(std::ranges::max((*drawing.homes_then)[ranked_view_.ranking()[entry.rank].id]));
   }
 }
 

@@ -65,6 +65,7 @@ struct Attempt {
   bool borrows = false, is_hopeless = false;
   bool is_doubted = false;  // It can no longer be counted on.
   Level region = 0;         // As in Task.
+  bool has_lost_colours = false;
 };
 
 class Dispatcher {
@@ -98,7 +99,7 @@ class Dispatcher {
   // The stripes that nobody has drawn or is drawing, and those that cannot be counted on.
   StripeMask unclaimed(DrawingId id) const { return left_by(id, true); }
   StripeMask unsure(DrawingId id) const { return left_by(id, false); }
-  // Leaves out the holders that have said that they lack it.
+  // Leaves out the holders that have said that they lack it, or that have nobody to get its colours from.
   std::vector<Drawer> candidates(DrawingId id) const;
 
   // Each returns the drawings that changed. A result that fits no open task of that holder is ignored.
@@ -106,6 +107,7 @@ class Dispatcher {
   std::vector<DrawingId> lose(HolderId holder, Time now);
   std::vector<DrawingId> doubt_overdue(Time now);
   // For a single block with no candidates, or a lost piece: records the failure of each of its holders on record.
+  // For a block whose colours are lost, those are the colours' holders.
   void blame_replicas(DrawingId id, Time now);
 
   // The record of why the drawing is not complete, if the frame's time runs out now. Work that had no hope leaves none.
@@ -115,6 +117,8 @@ class Dispatcher {
 
  private:
   StripeMask left_by(DrawingId id, bool counts_doubted) const;
+  // Whether all the holders of some block's colours have failed.
+  bool has_lost_colours(const Piece& piece) const;
   void note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now);
   void end(Attempt& attempt);
   void cancel(size_t attempt);

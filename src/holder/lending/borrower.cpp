@@ -42,7 +42,7 @@ Async<> Borrower::fetch(const Job& job, std::span<Need> needs, bool of_colours, 
     if (lender.ticket.empty() || lender.of_colours != of_colours || !goes_on()) continue;
     try {
       const ConnectionPtr connection =
-          co_await endpoint_.dial_shared(lender.address, Role::holder, lender.name, patience());
+          co_await endpoint_.dial_shared(lender.address, Role::holder, lender.name, patience(), lender.detour.get());
       for (bool brought = true; brought && goes_on();) {
         wire::Borrow request = ask_for(needs, kStepBytes);
         request.set_ticket(lender.ticket);
