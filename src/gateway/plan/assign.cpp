@@ -1,5 +1,7 @@
 #include "gateway/plan/assign.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -23,6 +25,12 @@ constexpr double kJitter = 0.15;
 constexpr double kThriftyBytesPerSecond = 40e6;
 // So many show how a piece's work is spread over its stripes.
 constexpr size_t kBlocksSampled = 256;
+// Depth order jumps about in the ranking, so a block's record is fetched this many blocks early.
+constexpr size_t kBlocksAhead = 8;
+
+// A plan has thousands of pieces, and a gateway's heap is slow to find room of this size.
+template <class T>
+using PerCandidate = boost::container::small_vector<T, RegionMap::Holders::static_capacity>;
 
 StripeMask stripes_between(int first, int end) {
   return end - first >= kStripePeriod ? ~StripeMask{0} : std::rotl((StripeMask{1} << (end - first)) - 1, first);
@@ -33,11 +41,17 @@ struct BrickNeed {
   std::optional<BrickTag> tag;
   int read_class = 0;
   double count = 1, bytes = 0;
+
+  bool is_cold_on(const HolderModel& holder) const {
+    return tag && !holder.bricks.is_warm(*tag) && !holder.bricks.is_coming(*tag);
+  }
 };
 
 // A candidate's terms.
 struct Offer {
-  Share share;
+  Drawer by;
+  StripeMask stripes = 0;
+  double part = 0, disk_s = 0;
   double wait_s = 0;    // Until it can begin.
   double set_up_s = 0;  // However small its part.
   double whole_s = 0;   // To draw all of the piece.
@@ -45,10 +59,10 @@ struct Offer {
   double reluctance_s = 0;
   double bias = 1;
 
-  double seconds_with(double more) const { return set_up_s + (share.part + more) * whole_s; }
+  double seconds_with(double more) const { return set_up_s + (part + more) * whole_s; }
   // It sends while it draws.
   double ends_with(double more) const {
-    return std::max(wait_s + seconds_with(more), std::max(wait_s, link_wait_s) + (share.part + more) * whole_link_s);
+    return std::max(wait_s + seconds_with(more), std::max(wait_s, link_wait_s) + (part + more) * whole_link_s);
   }
 
   // The disk works beside the processor, which has a part in the reading too.
@@ -59,20 +73,27 @@ struct Offer {
                  is_coming = tag && !is_warm && holder.bricks.is_coming(*tag);
       const ReadCost& cost = (is_warm || is_coming ? holder.reads.warm : holder.reads.cold)[read_class];
       effort += bytes * cost.effort;
-      share.disk_seconds += bytes * cost.disk_s;
+      disk_s += bytes * cost.disk_s;
       misses += is_coming ? 1 : count * cost.misses;
       if (is_coming) coming_s += bytes * holder.reads.cold[read_class].disk_s;
-      if (tag && !is_warm && !is_coming) {
-        share.cold.push_back(*tag);
-        share.cold_bytes += bytes;
-      }
     }
-    share.disk_seconds = std::min(share.disk_seconds, 1e4);
+    disk_s = std::min(disk_s, 1e4);
     const auto backlog_s = [&](Priority of) { return holder.disk.wait_s(of, now); };
     // What is coming may be for less urgent work, and would then be moved up.
     const double disk_wait_s = std::max(backlog_s(priority), std::min(coming_s, backlog_s(Priority::patient)));
-    wait_s = std::max(wait_s, std::min(misses, 1.0) * disk_wait_s + share.disk_seconds);
+    wait_s = std::max(wait_s, std::min(misses, 1.0) * disk_wait_s + disk_s);
     set_up_s += effort / holder.speed;
+  }
+
+  // It has no finish yet.
+  Share accept(std::span<const BrickNeed> bricks, const HolderModel& holder) const {
+    Share share{by, stripes, part, seconds_with(0), disk_s, part * whole_link_s};
+    for (const BrickNeed& brick : bricks) {
+      if (!brick.is_cold_on(holder)) continue;
+      share.cold.push_back(*brick.tag);
+      share.cold_bytes += brick.bytes;
+    }
+    return share;
   }
 };
 
@@ -80,9 +101,14 @@ struct Offer {
 
 // A cover meets each block once for every size of piece, and the ranking has them in another order.
 RankedView::Cost Assigner::cost_of(const RankedView::Entry& entry, const Cuts& cuts) const {
-  const auto place = &entry - ranked_view_.entries(ranked_view_.whole()).data();
+  const auto all = ranked_view_.entries(ranked_view_.whole());
+  const size_t place = &entry - all.data();
   if (cuts.is_coarsest() && cuts.grid == sketch_grid_) return ranked_view_.sketch_costs()[place];
-  return cuts == costed_ ? costs_[place] : ranked_view_.cost(entry.rank, cuts.level(entry.rank), cuts.grid);
+  if (cuts == costed_) return costs_[place];
+  const RankedBlock& later = ranked_view_.ranking()[all[std::min(place + kBlocksAhead, all.size() - 1)].rank];
+  __builtin_prefetch(&later.error);
+  __builtin_prefetch(&later.is_on_edge);
+  return ranked_view_.cost(entry.rank, cuts.level(entry.rank), cuts.grid);
 }
 
 void Assigner::prepare_for(const Cuts& cuts) {
@@ -136,8 +162,9 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::
   for (Level region = finest; region > 0; --region) {
     const IndexBox cell = geometry.cell_around(piece.box.low, region_edge(geometry.block, region));
     if (!cell.contains(piece.box)) continue;
-    for (const HolderId holder : region_holders(fleet_, timestep_, region, geometry.block_id(cell.low)))
-      add(holder, region);
+    const RegionMap::Holders holders = region_holders(fleet_, timestep_, region, geometry.block_id(cell.low));
+    found.reserve(found.size() + holders.size() + kCopies);
+    for (const HolderId holder : holders) add(holder, region);
   }
   const auto entries = ranked_view_.entries(piece);
   for (const HolderId holder : replicas(entries.front())) {
@@ -179,7 +206,7 @@ bool Assigner::is_lost(const Piece& piece) const {
 }
 
 std::array<double, kStripePeriod> Assigner::part_by_bit(const PieceEstimate& estimate) const {
-  std::vector<double> changes(estimate.end_stripe + 1);
+  boost::container::small_vector<double, stripe_count(kMaxImageSide) + 1> changes(estimate.end_stripe + 1);
   const auto entries = ranked_view_.entries(estimate.piece);
   const size_t stride = entries.size() / kBlocksSampled | 1;
   for (size_t n = 0; n < entries.size(); n += stride) {
@@ -202,7 +229,9 @@ std::array<double, kStripePeriod> Assigner::part_by_bit(const PieceEstimate& est
 
 // What a estimate is drawn from.
 struct Assigner::Bricks {
-  std::vector<BrickNeed> needs;
+  std::span<const BrickNeed> all() const { return {needs.data(), needs.size()}; }
+
+  boost::container::small_vector<BrickNeed, 8> needs;
 };
 
 Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, Level region) const {
@@ -229,7 +258,8 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
                         Priority priority, Time now) const {
   const bool is_urgent = priority == Priority::urgent;
   const double grain_s = is_urgent || !fleet_.prices.is_contended() ? kUrgentGrainSeconds : kGrainSeconds;
-  std::vector<Offer> offers;
+  const double whole_effort = effort(estimate), whole_bytes = bytes(estimate);
+  PerCandidate<Offer> offers;
   offers.reserve(candidates.size());
   double wholes_per_s = 0;
   std::array<std::optional<Bricks>, kLevels> bricks_by_region;
@@ -244,31 +274,36 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
     const double reluctance_s = to_seconds(holder.round_trip) / 2 + kCourtesy * passed_s + joining_s +
                                 (is_urgent ? kEffortUnderWay / holder.speed : 0) +
                                 (is_well(candidate.holder) ? 0 : kMaxLimitMs / 1e3);
-    Offer& offer = offers.emplace_back(Offer{.share = {candidate},
+    Offer& offer = offers.emplace_back(Offer{.by = candidate,
                                              .wait_s = holder.processor.wait_s(priority, now),
                                              .set_up_s = kEffortPerTask / holder.speed,
-                                             .whole_s = effort(estimate) / holder.speed,
+                                             .whole_s = whole_effort / holder.speed,
                                              .link_wait_s = holder.link.wait_s(priority, now),
-                                             .whole_link_s = bytes(estimate) * holder.link_s_per_byte,
+                                             .whole_link_s = whole_bytes * holder.link_s_per_byte,
                                              .reluctance_s = reluctance_s,
                                              .bias = 1 + kJitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
-    offer.add_reading(bricks->needs, holder, priority, now);
+    offer.add_reading(bricks->all(), holder, priority, now);
     wholes_per_s += 1 / std::max(offer.whole_s, offer.whole_link_s);
   }
   const auto cost_with = [&](const Offer& offer, double part) {
     return offer.bias * offer.ends_with(part) + offer.reluctance_s +
-           (offer.share.stripes ? 0 : grain_s + std::max(offer.set_up_s, offer.share.disk_seconds));
+           (offer.stripes ? 0 : grain_s + std::max(offer.set_up_s, offer.disk_s));
   };
-  std::vector<Offer*> shortlist;
+  PerCandidate<Offer*> shortlist;
   shortlist.reserve(offers.size());
   for (Offer& offer : offers) shortlist.push_back(&offer);
   const auto best_for = [&](double part) -> Offer& {
-    return **std::ranges::min_element(shortlist, {}, [&](const Offer* offer) { return cost_with(*offer, part); });
+    Offer* best = shortlist.front();
+    double least = HUGE_VAL;
+    for (Offer* offer : shortlist) {
+      if (const double cost = cost_with(*offer, part); cost < least) least = cost, best = offer;
+    }
+    return *best;
   };
 
   if (Offer& only = best_for(1); stripes == estimate.stripes && std::max(only.whole_s, only.whole_link_s) <= grain_s) {
-    only.share.stripes = stripes;
-    only.share.part = 1;
+    only.stripes = stripes;
+    only.part = 1;
   } else {
     // About so many would draw it within a grain or two. A sketch's region has a hundred candidates.
     const size_t count = std::min<size_t>(offers.size(), 4 + 4 * std::min(only.whole_s / grain_s, 1e3));
@@ -278,26 +313,24 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
     const std::array<double, kStripePeriod> parts = part_by_bit(estimate);
     for (StripeMask left = stripes; left; left &= left - 1) {
       const int bit = std::countr_zero(left);
-      Share& share = best_for(parts[bit]).share;
-      share.stripes |= stripe_bit(bit);
-      share.part += parts[bit];
+      Offer& best = best_for(parts[bit]);
+      best.stripes |= stripe_bit(bit);
+      best.part += parts[bit];
     }
   }
 
   Sharing sharing{.priority = priority, .finish = now, .soonest = now, .least_seconds = 1 / wholes_per_s};
-  for (Offer& offer : offers) {
-    Share& share = offer.share;
-    if (!share.stripes) continue;
-    const HolderModel& holder = holders_[share.by.holder];
+  for (const Offer& offer : offers) {
+    if (!offer.stripes) continue;
+    const HolderModel& holder = holders_[offer.by.holder];
+    Share share = offer.accept(bricks_by_region[offer.by.region]->all(), holder);
     const double ends_s = std::min(offer.ends_with(0), 1e4);
-    share.seconds = offer.seconds_with(0);
-    share.link_seconds = share.part * offer.whole_link_s;
     share.finish = now + holder.round_trip + from_seconds(is_urgent ? ends_s : fleet_.stretch() * ends_s);
     sharing.finish = std::max(sharing.finish, share.finish);
     sharing.soonest = std::max(sharing.soonest, now + holder.round_trip + from_seconds(ends_s));
     sharing.demand[kHolders] += share.seconds * holder.speed / capacity_;
     sharing.demand[kDisks] += share.disk_seconds * holder.speed / capacity_;
-    sharing.demand[kGatewayLink] += share.part * bytes(estimate) / fleet_.link.bytes_per_s();
+    sharing.demand[kGatewayLink] += share.part * whole_bytes / fleet_.link.bytes_per_s();
     sharing.demand[kGatewayLoop] += fleet_.loop.task_s();
     sharing.shares.push_back(std::move(share));
   }

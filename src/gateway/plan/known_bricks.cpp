@@ -3,7 +3,8 @@
 namespace dlvr {
 
 void KnownBricks::set(std::shared_ptr<const LargeBricks> lists) {
-  if (lists == lists_) return;
+  if (lists == lists_ && expected_.empty()) return;
+  expected_.clear();
   lists_ = std::move(lists);
   filter_ = {};
   if (!lists_) return;
@@ -12,10 +13,7 @@ void KnownBricks::set(std::shared_ptr<const LargeBricks> lists) {
 }
 
 void KnownBricks::expect(std::span<const BrickTag> coming) {
-  if (coming.empty()) return;
-  LargeBricks more = lists_ ? *lists_ : LargeBricks{};
-  more.coming.insert(more.coming.end(), coming.begin(), coming.end());
-  lists_ = std::make_shared<const LargeBricks>(std::move(more));
+  expected_.insert(expected_.end(), coming.begin(), coming.end());
   add_to_filter(coming);
 }
 

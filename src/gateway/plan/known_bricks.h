@@ -1,6 +1,8 @@
 // The large bricks that one holder has in memory or is reading, as far as a gateway knows.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include <algorithm>
 #include <array>
 #include <memory>
@@ -19,8 +21,13 @@ class KnownBricks {
   // They count as coming until the next set().
   void expect(std::span<const BrickTag> coming);
 
-  bool is_warm(BrickTag brick) const { return may_list(brick) && std::ranges::binary_search(lists_->warm, brick); }
-  bool is_coming(BrickTag brick) const { return may_list(brick) && std::ranges::count(lists_->coming, brick) > 0; }
+  bool is_warm(BrickTag brick) const {
+    return may_list(brick) && lists_ && std::ranges::binary_search(lists_->warm, brick);
+  }
+  bool is_coming(BrickTag brick) const {
+    return may_list(brick) &&
+           (std::ranges::count(expected_, brick) > 0 || (lists_ && std::ranges::count(lists_->coming, brick) > 0));
+  }
 
  private:
   // With a full list, about one other brick in 30 passes.
@@ -35,6 +42,7 @@ class KnownBricks {
   void add_to_filter(std::span<const BrickTag> bricks);
 
   std::shared_ptr<const LargeBricks> lists_;
+  boost::container::small_vector<BrickTag, 6> expected_;
   std::array<uint64_t, kFilterWords> filter_{};
 };
 
