@@ -23,7 +23,7 @@ cost no extra copy, and six losses at once at most 5% more. Families were not si
 
 ## Expressions
 
-The gateway parses one into at most 256 steps on a stack. Holders run each step over 256 voxels of a decoded tile, in double precision.
+The gateway parses one into at most 256 steps on a stack. Holders run each step over [eight vectors](reductions.md#a-third-round-against-yt) of a decoded tile, in double precision.
 
 - The C library's `log` and `exp`, and Highway's, use a fused multiply and add where there is one. Three holders must agree on a derived block's fingerprint,
   so both are written out in plain arithmetic. A test holds them to the C library, and to the same bits on every target.

@@ -135,3 +135,45 @@ What bounds the misses:
   With two fields and three cores, that alone allows 7 times. More holders lift this bound, and yt has no such way.
 
 Keeping decoded floats or each block's sums would make a *repeated* call quick, and do nothing for the first, so neither was built. Sums stored at upload would help plain statistics, but need a new format.
+
+## A third round against yt
+
+The same script, on four cores of a machine whose load average was 30 to 140. One run each at `fa333029` and `07188c02`. Only the last two rows' code changed, so the others show the noise.
+
+| times as fast as yt from Python: before, after | 64³ | 128³ | 256³ |
+|---|---|---|---|
+| statistics | 1.0, 1.3 | 3.5, 2.4 | 7.6, 15 |
+| radial profile | 10, 11 | 33, 29 | 131, 115 |
+| histogram | 6.3, 6.1 | 13, 13 | 35, 35 |
+| phase plot | 3.7, 3.5 | 10, 8.4 | 27, 28 |
+| projection | 6.6, 7.9 | 34, 20 | 61, 57 |
+| oblique projection | 4.9, 5.1 | 6.1, 5.9 | 13, 12 |
+| `a * b**2 / 2` | 1.0, 1.5 | 3.0, 2.4 | 5.3, 4.9 |
+| `log10(b / a**(5/3))` | 1.1, 1.4 | 3.0, 2.9 | 4.4, 6.5 |
+
+**Expressions.** By `perf`, arithmetic took 22% of the cluster's time for the first at 256³, and 50% for the second. Each step was a pass over 256 doubles in memory.
+Now the top of the stack stays in eight vectors, polynomials take Horner's steps across those, and ordinary numbers skip the special cases of `log`, `exp` and `**`.
+The parser divides constants, and makes a division by a power of two a product.
+
+| ns a voxel in the evaluator alone: AVX-512 (AVX2) | before | in registers | and with the parser's part |
+|---|---|---|---|
+| `a * b**2 / 2` | 1.22 (1.9) | 0.77 (1.6) | 0.69 (1.3) |
+| `log10(b / a**(5/3))` | 4.7 (7.6) | 4.1 (7.3) | 3.8 (6.9) |
+| `sqrt(a**2 + b**2)` | 1.59 (2.6) | 0.88 (1.8) | |
+| `a * (x*x + y*y)` | 2.6 (3.5) | 2.2 (3.4) | |
+
+The last first got slower, at 2.8, until places were filled in whole vectors and without a division for each row.
+On 6,000 random formulas, every target gave the same bits. Of 6.5 million values, 101 differed from before: four in their last bits, and 97 in one formula, whose negative base had a huge power from `exp`.
+
+| whole calls at 256³, in turn, median ms | before | after |
+|---|---|---|
+| `a * b**2 / 2` | 42.3, 37.8, 38.6, 41.0 | 38.5, 37.2, 38.1, 39.1 |
+| `log10(b / a**(5/3))` | 73.0, 65.6, 66.2, 55.4 | 61.3, 60.2, 61.7, 59.4 |
+| plain statistics, unchanged | 18.8, 16.1, 17.4, 15.7 | 17.6, 18.6, 16.5, 17.1 |
+
+That is 4 and 7%, which is no more than the noise, and no row reached ten times by it. The guess had been that logarithms would take half the time. They seem bound by their count of operations, and not by waiting.
+Fused multiply and add would cut that, but a holder without it would have to emulate it for the same bits. It was not tried.
+Even free arithmetic would leave two fields to copy, check and decode, at about 30 ms where yt takes 150 to 330.
+
+**A small call.** Statistics of 64³ took 4.2 ms with cold caches: 0.9 until Python had sent the request (0.4 of it to start its thread), 2.5 in the cluster, and 0.8 to read the answer.
+Python's part alone is three times what ten times yt allows. In the cluster, 28% of the time goes to switching and waking threads, and no other function has 4%. Nothing was changed there.
