@@ -127,9 +127,36 @@ Meeting them takes 8 to 13 s of processor, mostly in the key exchange that the s
 A sampled run with two fields had 59 ms for frames, and 14 at the start. The longest stretch is the first frame's beginning, where the sketch is planned, booked and encoded in one go.
 No function has a tenth of it, so only planning off the loop would end it. Listing a silent fleet's events and freeing its pass are the others.
 
+## Planning without allocating
+
+Four frames that no holder answers were sampled at the full size. `Assigner::share` had a quarter of the scheduler's time, and over half of that was `malloc`.
+It allocated a hundred offers for each piece, and a list of cold bricks for each offer. In the simulator `malloc` is only a fifth of it, probably since that heap is less fragmented.
+Offers now lie on the stack, only those that are taken get a list, and booking a holder no longer copies its lists of bricks.
+These were measured together. `dlvr simulate --trace` prints the same bytes before and after, at 600 holders and at 3,000.
+
+Three alternating runs each, on six cores of a busy machine. In each, one of the four frames was refused.
+
+| | before (`0f52e6d1`) | after (`d85def8c`) |
+|---|---|---|
+| steps over 3 ms | 151, 149, 151 | 35, 63, 102 |
+| steps over 10 ms | 22, 17, 17 | 15, 14, 15 |
+| steps over 30 ms | 8, 9, 9 | 8, 9, 11 |
+| the longest, ms | 160, 158, 171 | 97, 124, 144 |
+
+So second tries became cheaper, and **the goal is still missed by ten times**. The longest step before was twice that of the third run, which was not explained.
+Each frame keeps about three long steps: its sketch, its finer pass and its end. Each plans, books, encodes or cancels for the whole fleet in one go.
+Cheaper arithmetic cannot mend that. It takes plans made on a worker from a copy of the fleet's model, and orders and cancels sent in slices. Both change what a plan sees, and neither was built.
+
+## Where a start's time goes
+
+In those six runs the gateway met all holders in 13 to 19 s, and answered a call after 15 to 20 s. The stand-ins shared its cores. By then it had used 32 to 41 s of processor, of which the loop had 10 to 14.
+In a sampled start, OpenSSL on the reading threads had 39% of the user time. The loop's share is spread thinly, over `malloc`, timers, the regions' listings and comparing each holder with the catalog.
+
+**It was a wrong guess that only the key exchange stands in the way of 5 s.** With five fields the loop alone needs twice that. Putting off the comparisons and reviews until all are met was not tried.
+
 ## What is left
 
-- **Frames.** With stand-ins that never answer, an overview's sketch took 21 to 29 ms to plan in `cover`, `Pass::tick` up to 98 ms to plan again, and its end 23 ms to cancel.
+- **Frames** and **the start**, as above.
 - The first reading of the directory, before the gateway serves. The drain's step of 20 ms was not sampled. In two sampled runs, steps of 36 and 46 ms
   had one sample each, so their time passed in the kernel or outside the virtual machine.
 - The longest delays did not fall: 660 ms at the start, and 150 to 370 ms in four events.
