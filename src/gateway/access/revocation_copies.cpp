@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/recovering.h"
-#include "gateway/access/holder_quorum.h"
 #include "gateway/access/revoking.h"
 
 namespace dlvr {
