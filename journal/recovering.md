@@ -64,8 +64,25 @@ It then made up the majority, and other bytes were saved. So each member is now 
 The cost is about four round trips at a gateway's start, after each election, and after 8 s without a read, since old images can reach the same term again.
 A gateway that reaches only two members now serves from memory after an election. Before, it could still read, though not record.
 
-One case is left, found by reasoning. The member is cut off after it has taken the write and before it hears of the commit, so it really is overwritten. Two others lag, the last two
-are old images, and it returns before either of those has marked. No member that a gateway can hear then has a trace of the write. A wrong answer also needs a gateway that never saw it, and the block's three holders down.
+### What is left
+
+Two members lag, two are old images, and the one member with the write misses the election. It returns while neither old image has marked, which lasts for good if both die.
+A wrong answer also needs a gateway that never saw the write, and the block's three holders down. That member can still make up the majority in three ways.
+
+| it | found by |
+|---|---|
+| was cut off before it heard of the commit, and so is overwritten | Reasoning |
+| takes the new log for the sequel of its own, since images from before its election repeat its term | A test. The gateway read the unmarked catalog in 3 of 5 runs, and did not come to serve within 90 s in the other 2. No run of 15 more gave a wrong answer. |
+| is sent a snapshot, once the new log has grown by some 7,000 entries | Reasoning |
+
+In the first and the last, the three members that answer look just as if the leader had died with a write that nobody had acknowledged, and a second member had died after voting.
+That is two lost nodes, with which uploads must go on. So no rule that only asks those three can be right in both cases.
+
+| cure | verdict |
+|---|---|
+| An upload waits until a majority has *applied* its record, and a gateway's majority must agree on the number of writes | Built (`4766f0be`), and taken out. It adds three reads in a row to each upload, and leaves the snapshot. Its test of the second way still failed in 1 of 5 runs: an old image had joined, it seems on the outvoted member's word. Joining members would have to compare too. |
+| A new term after 8 s without a read begins the state, unless all members are heard | It covers all three. But a plain outage with a member down would take the operator whenever three groups have a holder away. Not built. |
+| A cold member raises its Raft term by a telltale step before it votes | Every voter then has the trace, and uploads pay nothing. It means writing etcd's private log. Not built, and the one to try next. |
 
 ## A wrong guess
 

@@ -43,26 +43,6 @@ Async<std::vector<ChangeOutcome>> BlockWriter::write(DatasetPtr dataset, uint32_
   co_return std::move(request->outcomes);
 }
 
-Async<BlockTable> BlockWriter::applied_by_majority(DatasetPtr dataset, uint32_t timestep) {
-  const std::function ask = [this]() -> Async<> {
-    const std::vector<KeyRange> wanted = {{keys::kBeacon}};
-    const Snapshot snapshot = co_await catalog_.etcd().read(wanted, Etcd::Agreement::majority);
-    const KeyValue beacon = only(snapshot.ranges.at(0));
-    co_await catalog_.reach(beacon.revision);
-    if (catalog_.replica().contradicts(beacon))
-      throw Fault(FaultKind::unavailable, "catalog_changed", "the catalog has changed meanwhile");
-    majority_revision_ = snapshot.revision;
-  };
-  while (true) {
-    co_await catalog_.load(TimestepKey(dataset->id, timestep));
-    const BlockTable block_table = catalog_.replica().block_table(*dataset, timestep);
-    const Revision seen = block_table.saved_count() > 0 ? catalog_.etcd().newest_seen() : 0;
-    const uint64_t resets = catalog_.resets();
-    while (majority_revision_ < seen) co_await asking_majority_.run_or_join(true, ask);
-    if (catalog_.resets() == resets) co_return block_table;
-  }
-}
-
 Async<> BlockWriter::flush(DatasetPtr dataset, TimestepKey timestep) {
   Pages& waiting = waiting_.at(timestep);
   while (!waiting.empty()) {

@@ -17,10 +17,6 @@ class BlockWriter {
   // deleted. After any Fault, each of the changes may or may not have been made.
   Async<std::vector<ChangeOutcome>> write(DatasetPtr dataset, uint32_t timestep, std::vector<BlockChange> changes);
 
-  // The timestep's blocks, once a majority of the members has applied their records. Only those count as saved: a
-  // member that has merely logged a record lets old images overwrite it without a trace. See journal/recovering.md.
-  Async<BlockTable> applied_by_majority(DatasetPtr dataset, uint32_t timestep);
-
  private:
   struct Request {
     std::vector<BlockChange> changes;
@@ -44,8 +40,6 @@ class BlockWriter {
   asio::io_context& loop_;
   Catalog& catalog_;
   std::map<TimestepKey, Pages> waiting_;  // Has an entry while that timestep's flush() runs.
-  SingleFlight<bool> asking_majority_;
-  Revision majority_revision_ = 0;
 };
 
 Fault no_such_dataset(const std::string& name);

@@ -30,9 +30,6 @@ class Catalog {
   Time current_at() const { return current_at_; }
   BootTime current_at_boot_time() const { return current_at_boot_time_; }
 
-  // How often the replica has been read anew. Between two of those it follows one history.
-  uint64_t resets() const { return resets_; }
-
   // See Replica::learn.
   void learn(const record::Revocation& revocation) { replica_.learn(revocation); }
 

@@ -66,11 +66,6 @@ Integrity worst_integrity(const Snapshot& snapshot) {
   return worst;
 }
 
-// By gateways, in the history of the member that has answered a logged read.
-int64_t count_writes(const Snapshot& snapshot) {
-  return snapshot.ranges.at(0).empty() ? 0 : snapshot.ranges[0][0].version;
-}
-
 // What another member should answer to `ranges`.
 Snapshot as_asked(const Snapshot& snapshot, const std::vector<KeyRange>& ranges) {
   Snapshot result{.ranges = std::vector<std::vector<KeyValue>>(ranges.size()), .member = snapshot.member};
@@ -181,12 +176,6 @@ size_t Etcd::index_of(const std::string& address) const {
   return std::ranges::find(addresses_, address) - addresses_.begin();
 }
 
-std::set<size_t> Etcd::all_but(size_t member) const {
-  std::set<size_t> others(order_.begin(), order_.end());
-  others.erase(member);
-  return others;
-}
-
 template <class Answer>
 Async<Answer> Etcd::call(std::string path, std::string request, Answer (*decode)(const std::string&)) {
   const std::set<size_t> nobody;
@@ -202,12 +191,12 @@ Async<Etcd::Opinion> Etcd::ask_opinion(std::string request, std::set<size_t> exc
   co_return opinion;
 }
 
-Async<Snapshot> Etcd::read(std::vector<KeyRange> ranges, Agreement agreement) {
+Async<Snapshot> Etcd::read(std::vector<KeyRange> ranges) {
   // Each write gives it a random value, so it shows a member whose history has parted from the others'.
   ranges.push_back({keys::kBeacon});
   while (true) {
     Opinion first = co_await read_from_one(ranges);
-    const bool seconded = co_await is_seconded(ranges, first, agreement);
+    const bool seconded = co_await is_seconded(ranges, first);
     if (!seconded) continue;
     first.snapshot.ranges.pop_back();
     for (std::vector<KeyValue>& range : first.snapshot.ranges) {
@@ -226,9 +215,10 @@ Async<Revision> Etcd::beacon_revision() {
 
 Async<std::vector<KeyValue>> Etcd::check_member(std::string address, KeyRange range) {
   const std::vector<KeyRange> ranges = {std::move(range), {keys::kBeacon}};
-  const std::set<size_t> others = all_but(index_of(address));
+  std::set<size_t> others(order_.begin(), order_.end());
+  others.erase(index_of(address));
   Opinion opinion = co_await ask_opinion(etcd_json::read_request(ranges), others);
-  const bool seconded = co_await is_seconded(ranges, opinion, Agreement::two);
+  const bool seconded = co_await is_seconded(ranges, opinion);
   if (!seconded) throw Fault(FaultKind::unavailable, "damaged_member", "other members contradict " + address);
   co_return std::move(opinion.snapshot.ranges.at(0));
 }
@@ -242,7 +232,7 @@ Async<> Etcd::remove_member(std::string address, MemberId id) {
 // old, so keys and revisions are always compared. Values are, unless their checksums vouch for them. It takes a
 // majority to overrule an answer whose checksums hold, or to believe a value that has none: a member that joins afresh
 // copies another's damage.
-Async<bool> Etcd::is_seconded(std::vector<KeyRange> ranges, const Opinion& first, Agreement agreement) {
+Async<bool> Etcd::is_seconded(std::vector<KeyRange> ranges, const Opinion& first) {
   const Integrity integrity = worst_integrity(first.snapshot);
   if (members_.size() == 1 && integrity != Integrity::damaged) co_return true;
   for (KeyRange& range : ranges) {
@@ -260,7 +250,7 @@ Async<bool> Etcd::is_seconded(std::vector<KeyRange> ranges, const Opinion& first
     const Integrity own = worst_integrity(latest.snapshot);
     const bool needs_majority =
         (integrity != Integrity::intact && own == Integrity::unchecked) || std::ranges::any_of(opinions, dissents);
-    const size_t others_needed = needs_majority || agreement == Agreement::majority ? members_.size() / 2 : 1;
+    const size_t others_needed = needs_majority ? members_.size() / 2 : 1;
     if (own != Integrity::damaged && std::cmp_greater_equal(std::ranges::count_if(opinions, agrees), others_needed)) {
       for (const Opinion& other : opinions) {
         if (!agrees(other)) report_damaged(other);
@@ -300,8 +290,8 @@ Async<> Etcd::ask_the_log() {
     const Opinion opinion = co_await ask_opinion(etcd_json::logged_read_request(), asked);
     if (opinion.snapshot.revision >= known) {
       for (const Opinion& other : behind) report_damaged(other);
-      if (opinion.snapshot.term > vouched_term_) co_await hear_majority(opinion);
       note(opinion.snapshot.cluster, opinion.snapshot.revision);
+      if (opinion.snapshot.term > vouched_term_) co_await hear_majority(opinion);
       co_return;
     }
     asked.insert(opinion.member);
@@ -313,27 +303,13 @@ Async<> Etcd::ask_the_log() {
 
 // Members that have run all along answer before a cold start has been marked, but they are no majority: see
 // member/cold_start.h. A member whose writes were outvoted still answers reads, so each is asked through the log.
-// If old images have repeated its term, it follows that log too, but it has counted more writes than the others.
-Async<> Etcd::hear_majority(Opinion first) {
+Async<> Etcd::hear_majority(const Opinion& first) {
   const size_t voters = co_await call("/v3/cluster/member/list", "{}", etcd_json::voters_answer);
-  const int64_t term = first.snapshot.term;
-  const std::set<size_t> others = all_but(first.member);
-  std::set<size_t> asked = {first.member};
-  for (size_t heard = 1; heard <= std::min(voters, members_.size()) / 2;) {
-    if (asked.size() == members_.size())
-      throw Fault(FaultKind::unavailable, "catalog_down", "the catalog is not working: its members disagree");
-    const Opinion other = co_await ask_opinion(etcd_json::logged_read_request(), asked);
-    asked.insert(other.member);
-    const int64_t before = count_writes(first.snapshot), writes = count_writes(other.snapshot);
-    if (writes > before) first = co_await ask_opinion(etcd_json::logged_read_request(), others);
-    if (before <= writes && writes <= count_writes(first.snapshot)) {
-      ++heard;
-    } else {
-      ask_last(first.member);
-      ask_last(other.member);
-    }
+  for (std::set<size_t> heard = {first.member}; heard.size() <= std::min(voters, members_.size()) / 2;) {
+    const Opinion opinion = co_await ask_opinion(etcd_json::logged_read_request(), heard);
+    heard.insert(opinion.member);
   }
-  vouched_term_ = std::max(vouched_term_, term);
+  vouched_term_ = std::max(vouched_term_, first.snapshot.term);
 }
 
 void Etcd::note(ClusterId cluster, Revision revision) {

@@ -29,13 +29,11 @@ class Etcd {
 
   asio::thread_pool& workers() const { return workers_; }
 
-  // Sees every write that had been acknowledged when it began, and the mark of any cold start. Two members, or a
-  // majority, have got as far as the answer's revision, and agree on it.
-  enum class Agreement { two, majority };
-  Async<Snapshot> read(std::vector<KeyRange> ranges, Agreement agreement = Agreement::two);
+  // Sees every write that had been acknowledged when it began, and the mark of any cold start. Two members agree on
+  // the answer.
+  Async<Snapshot> read(std::vector<KeyRange> ranges);
   // The revision of keys::kBeacon, likewise, but from one member. 0 if there is none.
   Async<Revision> beacon_revision();
-  Revision newest_seen() const { return newest_; }
 
   // Reads from this member, and has others check its answer. Gives the records with their checksums.
   Async<std::vector<KeyValue>> check_member(std::string address, KeyRange range);
@@ -90,13 +88,12 @@ class Etcd {
   Async<Answer> decoded(std::string text, Answer (*decode)(const std::string&));
 
   Async<Opinion> read_from_one(std::vector<KeyRange> ranges);
-  Async<bool> is_seconded(std::vector<KeyRange> ranges, const Opinion& first, Agreement agreement);
+  Async<bool> is_seconded(std::vector<KeyRange> ranges, const Opinion& first);
   Async<> ask_the_log();
-  Async<> hear_majority(Opinion first);
+  Async<> hear_majority(const Opinion& first);
   void ask_last(size_t member);
   void report_damaged(const Opinion& opinion);
   size_t index_of(const std::string& address) const;
-  std::set<size_t> all_but(size_t member) const;
   void note(ClusterId cluster, Revision revision);
 
   std::vector<std::string> addresses_;

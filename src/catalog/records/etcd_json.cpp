@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "catalog/records/keys.h"
 #include "common/base/fault.h"
 
 namespace dlvr {
@@ -88,8 +87,9 @@ std::string range_request(const KeyRange& range) { return range_json(range).dump
 
 // etcd logs a transaction with a write in either branch. With nothing to compare, the second branch never runs.
 std::string logged_read_request() {
-  return json{{"success", json::array({{{"request_range", range_json({keys::kBeacon})}}})},
-              {"failure", json::array({{{"request_delete_range", range_json({"nothing"})}}})}}
+  const json range = range_json({"nothing"});
+  return json{{"success", json::array({{{"request_range", range}}})},
+              {"failure", json::array({{{"request_delete_range", range}}})}}
       .dump();
 }
 

@@ -74,7 +74,7 @@ namespace etcd_json {
 std::string read_request(const std::vector<KeyRange>& ranges);
 // For /v3/kv/range, which a member answers even if its file is over the quota.
 std::string range_request(const KeyRange& range);
-// Reads only keys::kBeacon, but goes through the log as a write does.
+// Reads only the revision, but goes through the log as a write does.
 std::string logged_read_request();
 Snapshot read_answer(const std::string& text);
 

@@ -82,7 +82,7 @@ Async<wire::IngestPlan> place_blocks(Context& context, Layouts& layouts, const U
                                      const wire::IngestPlanRequest& request) {
   const std::vector<BlockId> blocks = blocks_asked_for(request, target.geometry());
   const std::shared_ptr<const Layout> layout = co_await layouts.get(target.dataset, target.timestep);
-  const BlockTable block_table = co_await context.writer.applied_by_majority(target.dataset, target.timestep);
+  const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);
   std::set<BlockId> lacking;
   if (!request.trusts_copies()) lacking = co_await lacking_copies(context, block_table, blocks);
 

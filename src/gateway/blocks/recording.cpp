@@ -131,14 +131,12 @@ Async<std::vector<Recorded>> record_upload(Context& context, UploadTarget target
     }
     const std::vector<Recorded> outcomes =
         co_await record_changes(context, target.dataset, target.timestep, &target, tried, std::nullopt, kNoHolder);
-    const BlockTable after = co_await context.writer.applied_by_majority(target.dataset, target.timestep);
-    Indices changed_meanwhile;
+    Indices moved_meanwhile;
     for (size_t i = 0; i < open.size(); ++i) {
       results[open[i]] = outcomes[i];
-      const bool is_outvoted = outcomes[i].done() && !is_saved_alike(after, tried[i]);
-      if (is_outvoted || (outcomes[i].conflict && is_saved(tried[i].from))) changed_meanwhile.push_back(open[i]);
+      if (outcomes[i].conflict && is_saved(tried[i].from)) moved_meanwhile.push_back(open[i]);
     }
-    co_return changed_meanwhile;
+    co_return moved_meanwhile;
   };
   co_return co_await try_until_settled(changes.size(), attempt);
 }
