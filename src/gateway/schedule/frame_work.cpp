@@ -128,7 +128,7 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
       tariff.room[scarce] = std::min(tariff.room[scarce], (*too_much_)[scarce] / 2);
     }
     std::optional<PassPlan> plan = planner_.plan_better(error, tariff, densest_, sparsest(), terms_for(priority, now));
-    return plan && is_worth_drawing(plan->cuts, now_shown) ? plan : std::nullopt;
+    return plan && is_worth_drawing(plan->cuts, now_shown) ? std::move(plan) : std::nullopt;
   };
   // A frame that is alone takes all the detail that fits, behind any that may come. An interactive one first buys what
   // is worth its price, to fall back on.
