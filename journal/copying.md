@@ -87,10 +87,24 @@ Three runs each, the last two side by side:
 | 1 MB/s | 56, 55, 53 | 4.8, 5.3, 3.5 | 23.7, 13.0, 17.1 |
 | **0.1 MB/s** | 57, 51, 53 | 1.5, 5.8, 1.7 | 31.9, 27.8, 34.5 |
 
-So the time is met, and **the cost of 3 dB was missed in one run of three**. That run was not traced. In the short one holders used 63 to 92% of their processors, and a copy's TLS runs on the loop, where it yields to nothing.
+So the time is met, and **the cost of 3 dB was missed in one run of three**. That run was not traced, and [later ones](#the-cost-is-no-noise) were worse. In the short one holders used 63 to 92% of their processors, and a copy's TLS runs on the loop, where it yields to nothing.
 `copying.py uplinks` gave 59% for 0.4 dB, and `double` 79% and 87%, in one run each before that change. With a hundred other threads waiting for the cores, a repair over shared uplinks took the median frame from 48 to 26 dB.
 
 | tried and left | result |
 |---|---|
 | Booking first the copies whose sources are all much wanted, since a real repair had ended with four sources at work | Worse in the simulation: 71% to 63% at 3,000 holders, and 75–80% to 61–64% at 18 with shares by speed. |
 | While probes are late, sending only probes, and not cutting the rate for them | In the model, 67 to 98% of what frames leave, where it is 12 to 50%. But the rate no longer falls enough, and copies alone kept queues of up to 176 ms. |
+
+## The cost is no noise
+
+The same scenario ran twice at `d85def8c`, on six cores, each time from one copy of the cluster's disks. The first run drew its frames twice before the repair, to show the noise.
+Other work kept the machine's load at 42 to 77, and may have used those cores.
+
+| run | share of the links | mean without repair, dB | beside it | the worst beside it | frames with excused blocks, without and beside |
+|---|---|---|---|---|---|
+| 1 | 52% | 39.5, 41.4 | 29.5 | 13.0 | 0 and 10 |
+| 2 | 52% | 39.3 | 29.3 | 14.1 | 2 and 14 |
+
+So the noise is about 2 dB, and **the repair cost 10 dB** both times, from its first five seconds on. No frame was refused or late.
+The mechanism was not found. Nor is it known why the cost exceeds that above: the placement, the machine's load and the code all differ.
+One suspect is that holders spend their processors on copies, since few frames had tasks that failed.
