@@ -18,6 +18,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [true-timeouts](true-timeouts.md) | When may a frame say that its time ran out? |
 | | [stability](stability.md) | Why did it collapse on real processes, and what made it steady? |
 | | [admission](admission.md) | When is a frame refused, and what limit is suggested? |
+| | [heavy-sketches](heavy-sketches.md) | Why did a lone user's surfaces have holes? |
 | | [borrowing](borrowing.md) | How does the whole fleet get behind a close view? |
 | | [delivery](delivery.md) | How much time does a PNG need on its way out? |
 | | [blending](blending.md) | Does blending on other nodes pay? |

@@ -82,4 +82,21 @@ The changes were compared together with the commit before them, `2ee9cbb9`, and 
 | 40 frames a second, 20 s from a cold start | 17.5, median 30.2 | 18.1, median 29.8 (`76c4a231`) | 24 such cores, on which the fleet measured only 5,000M of effort a second |
 
 On those 24 cores a whole minute at that load gave 22.7 and 30.5 (`2ef38caf`), and on 14, beside another cluster's run, 9.2 with 68 holed frames.
-The worst close views are now mostly from inside the volume. The block around the camera has a stricter rule for doubles, which holds for all of its 256³ voxels. We suspect that, and have not shown it.
+
+## What still bounds close views
+
+In two traced runs, the worst frames were thin shells and opaque views, which need nearly every ray at level 0. About half were planned too coarse, at a high price.
+The others lost a central block, whose three holders were full or slowed, to a coarser level. One such block needs 0.5 to 0.8 s of all three.
+
+None of four rules gained more than the noise, so none was kept. The real runs shared their machine. The simulator had 64 blocks on 48 holders, and its figure is the mean of six seeds.
+
+| rule | real headline, seeds 51 and 52, dB | simulated |
+|---|---|---|
+| None | 23.7 to 24.5; 23.4 to 26.5 | 20.8 |
+| The price surges with the mean backlog, not that of the wanted holders | 20.3, beside a load; not run | 21.2 |
+| A piece becomes urgent only if its harm is ten times its price | | 21.1 |
+| A vital piece's late second try gets a backup one level coarser | | 21.1 |
+| The last two | not run; 25.6 | |
+| Those, and idle holders borrow whatever the price | 22.1; 24.0 | |
+
+Clearing fresh pages took a fifth of the nodes' processor time in the first minute. Over nine tenths of that is on threads that do not draw, which keep hot bricks decoded in idle moments.

@@ -52,12 +52,12 @@ Python's loading is `metadata/`, `readers/`, `encoding`, `grid`, `quantities`, `
 
 | | 0.3.0 | 0.4.0 |
 |---|---|---|
-| `gateway/access` | 3,301 | 2,217 |
+| `gateway/access` | 3,301 | 2,191 |
 | `gateway/recovery` | 1,482 | 1,539 |
 | `tools/formats` | 1,583 | 506 |
 | Python's loading | 3,535 | 4,670 |
 | Their parts in other folders: `token_hash`, `catalog_terms`, `recovering` | 0 | 195 |
-| all | 9,901 | 9,127 |
+| all | 9,901 | 9,101 |
 
 Of Python's growth, 585 lines are new features: joined parts and spherical grids. Refusing unwritten integers took 103.
 A second reading of both loaders, in search of 400 lines, found 37 of repeated logic, no dead code, and these candidates:
