@@ -59,7 +59,7 @@ Async<> LostTokenNotes::save() {
   const wire::LostTokens note = all();
   const uint64_t version = version_;
   const auto write = [&] { write_note(workers_.store.disk(), kFileName, note); };
-  co_await workers_.write(write);
+  co_await workers_.write_note(write);
   saved_version_ = version;
 }
 
