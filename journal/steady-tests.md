@@ -66,13 +66,23 @@ Logging every `wait_for` that took over a quarter of its time showed only fixed 
 
 Clusters now share frames, as the product does. A test that repeats a view to see a fault or to make load is marked `no_sharing`, since a recent picture would pass it unseen.
 
+Later runs found two more, each once.
+
+| test | cause | fix |
+|---|---|---|
+| A flipped bit costs nothing | It compares two members' records, and one record's lease ended between the two reads. | It waits for that end first. |
+| A recovery that has missed a whole drain | Under AddressSanitizer the drain waited 10 minutes for a holder, slowed 400 times, to note the revocation. That note was paced like a write of blocks. Probably the idle process alone used more than its share, so its debt only grew. | The note has the thread for notes, which is not paced. |
+
 ## Sanitizers
 
 | build | commit | cluster tests | cores, workers | reports | failed |
 |---|---|---|---|---|---|
 | address and undefined behaviour | `af418a6` | all 241 | 8, 6 | 0 | 0 |
+| address, with use after return | `8ef0bb9` | about 590 with faults | 14 busy ones, 12 | 0 | 2 |
 | thread | `51f9a86` | all 232 | 8, 4 | 0 | 4 |
 | thread | `23bece2` | 54 | 2, 2 | 0 | 6 |
+
+The two are that drain, and a hung disk that lacked a pack afterwards. The pack may have been a spare copy of a slow upload, but that was not shown.
 
 The four are the failover tests that post a frame. It is the second gateway's first, so that gateway allows 40 ms for composing its megapixel.
 Under the sanitizer that takes 210 to 290 ms, against 15 on one core with AVX2. Streams pass, as their previews correct the estimate first.

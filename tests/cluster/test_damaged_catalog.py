@@ -101,6 +101,7 @@ def test_a_flipped_bit_costs_nothing_and_its_member_is_replaced(start_cluster: S
     wait_for(lambda: not member.running, "the member to be removed")
     member.restart()
     wait_for(lambda: state_of(cluster, member) == "up", "the member to join afresh")
+    wait_for(lambda: not records(cluster.catalog[0], "dlvr/1/stored/in-time"), "the last change's lease to end")
     assert records(member, "dlvr/1/stored/") == records(cluster.catalog[0], "dlvr/1/stored/")
     assert records(member, HOMES) == records(cluster.catalog[0], HOMES)
     expect_whole()
