@@ -4,6 +4,9 @@ target_link_libraries(kernel_workbench PUBLIC dlvr_render dlvr_source CLI11::CLI
 add_executable(kernel_bench kernel_bench.cpp)
 target_link_libraries(kernel_bench PRIVATE kernel_workbench)
 
+add_executable(requests_bench requests_bench.cpp)
+target_link_libraries(requests_bench PRIVATE kernel_workbench dlvr_drawing dlvr_score)
+
 add_executable(threads_bench threads_bench.cpp)
 target_link_libraries(threads_bench PRIVATE kernel_workbench)
 
