@@ -83,27 +83,26 @@ BoxFinder::Verdict BoxFinder::judge(const Paint& paint, const Index3& block) con
   const Brick& brick = paint.brick;
   const IndexBox own = covered_voxels(geometry_, IndexBox::of(block), brick);
   if (std::min({own.size(0), own.size(1), own.size(2)}) <= 0) return {.is_known = true};
-  std::vector<IndexBox> steep;
+  std::vector<SteepSpot> steep;
   const Precision precision = precision_of(paint, block, own, steep);
   const bool has_steep = precision != Precision::doubles && !steep.empty();
-  if (has_steep) keep_steep(paint, block, steep);
+  if (has_steep) {
+    const std::scoped_lock lock(steep_mutex_);
+    steep_.try_emplace({&paint, block}, std::move(steep));
+  }
   return {true, !paint.occupancy.has_clear_cells || paint.occupancy.tints(brick.cells_around(own)), has_steep,
           precision};
 }
 
 // Samples lie between the voxels' centres, so the voxels' faces leave room for rounding.
-void BoxFinder::keep_steep(const Paint& paint, const Index3& block, std::span<const IndexBox> steep) const {
+Box BoxFinder::on_stage(const Paint& paint, const IndexBox& voxels) const {
   const int voxel_size = 1 << paint.brick.voxels.level;
-  std::vector<Box> on_stage;
-  for (const IndexBox& voxels : steep) {
-    Box& box = on_stage.emplace_back();
-    for (int axis = 0; axis < 3; ++axis) {
-      box.min[axis] = voxels.low[axis] * voxel_size - corner_[axis];
-      box.max[axis] = voxels.high[axis] * voxel_size - corner_[axis];
-    }
+  Box box;
+  for (int axis = 0; axis < 3; ++axis) {
+    box.min[axis] = voxels.low[axis] * voxel_size - corner_[axis];
+    box.max[axis] = voxels.high[axis] * voxel_size - corner_[axis];
   }
-  const std::scoped_lock lock(steep_mutex_);
-  steep_.try_emplace({&paint, block}, std::move(on_stage));
+  return box;
 }
 
 const Brick* BoxFinder::colour_brick_of(const Index3& block) const {
@@ -111,10 +110,21 @@ const Brick* BoxFinder::colour_brick_of(const Index3& block) const {
 }
 
 Precision BoxFinder::precision_of(const Paint& paint, const Index3& block, const IndexBox& own,
-                                  std::vector<IndexBox>& steep) const {
+                                  std::vector<SteepSpot>& spots) const {
   if (has_surfaces_) return Precision::floats;  // Their marcher takes any box, in doubles.
-  const Rounding rounding = rule_.at(rule_.leeway_in(block), paint.brick.voxels.level, paint.span);
-  const Precision precision = precision_for(paint.brick, own, optics_, paint.sensitivity, rounding, &steep);
+  const RoundingRule::Leeway leeway = rule_.leeway_in(block);
+  const Level level = paint.brick.voxels.level;
+  const Rounding rounding = rule_.at(leeway, level, paint.span);
+  std::vector<IndexBox> steep;
+  Precision precision = precision_for(paint.brick, own, optics_, paint.sensitivity, rounding, &steep);
+  if (precision == Precision::doubles) steep = {own};
+  // The rays near an axis are mostly few, and the others need not share their doubles.
+  const Rounding off_axes = steep.empty() ? rounding : rule_.at(rule_.off_axes(leeway), level, paint.span);
+  if (off_axes != rounding) {
+    for (const IndexBox& voxels : std::exchange(steep, {})) spots.push_back({on_stage(paint, voxels), true});
+    precision = precision_for(paint.brick, own, optics_, paint.sensitivity, off_axes, &steep);
+  }
+  for (const IndexBox& voxels : steep) spots.push_back({on_stage(paint, voxels)});
   if (!colouring_) return precision;
   const Brick* colours = colour_brick_of(block);
   const IndexBox coloured = colours ? covered_voxels(geometry_, IndexBox::of(block), *colours) : IndexBox{};

@@ -46,8 +46,8 @@ class BoxFinder {
   const Paint* paint_of(const Index3& block) const;
   const Brick* colour_brick_of(const Index3& block) const;
   Precision precision_of(const Paint& paint, const Index3& block, const IndexBox& own,
-                         std::vector<IndexBox>& steep) const;
-  void keep_steep(const Paint& paint, const Index3& block, std::span<const IndexBox> steep) const;
+                         std::vector<SteepSpot>& spots) const;
+  Box on_stage(const Paint& paint, const IndexBox& voxels) const;
   Verdict judge(const Paint& paint, const Index3& block) const;
   // Remembers it, if this is the block's own brick.
   Verdict verdict_on(const Paint& paint, const Index3& block) const;
@@ -67,7 +67,7 @@ class BoxFinder {
   std::map<const Brick*, Paint> paints_;
   mutable std::vector<std::atomic<Verdict>> known_;  // For each block.
   mutable std::mutex steep_mutex_;
-  mutable std::map<std::pair<const Paint*, Index3>, std::vector<Box>> steep_;
+  mutable std::map<std::pair<const Paint*, Index3>, std::vector<SteepSpot>> steep_;
 };
 
 }  // namespace dlvr

@@ -227,15 +227,32 @@ int cut_rays(const Stage& stage, const Stripe& stripe, int part, Rays& rays) {
   return parts;
 }
 
-void list_steep_rays(const Stage& stage, const BoxToDraw& box, const Stripe& stripe, std::vector<int>& pixels) {
+bool is_near_an_axis(const Stage& stage, const Rays& rays, int pixel) {
+  constexpr double kCosine = 1 - kNearAxis * kNearAxis / 2;
+  const Packet& packet = rays.packets[pixel / kLanes];
+  const auto is_along = [&](int n) {
+    return std::abs(packet.direction[n][pixel % kLanes]) >= kCosine * stage.voxels_per_step[stage.axis_order()[n]];
+  };
+  return is_along(0) || is_along(1) || is_along(2);
+}
+
+// A pixel may be listed twice.
+void list_steep_rays(const Stage& stage, const BoxToDraw& box, const Stripe& stripe, const Rays& rays,
+                     std::vector<int>& pixels) {
   constexpr int kPerColumn = kQuadsPerColumn * kQuadPixels;
-  std::vector<Columns> spans;
-  for (const Box& steep : box.steep) spans.push_back(stage.columns_of(steep, stripe.index));
-  std::ranges::sort(spans, {}, &Columns::first);
   pixels.clear();
-  for (int n = 0; const Columns& span : spans) {
-    n = std::max(n, (span.first - stripe.first_column) * kPerColumn);
-    while (n < (span.end - stripe.first_column) * kPerColumn) pixels.push_back(n++);
+  for (const bool only_near_axes : {false, true}) {
+    std::vector<Columns> spans;
+    for (const SteepSpot& spot : box.steep) {
+      if (spot.only_near_axes == only_near_axes) spans.push_back(stage.columns_of(spot.box, stripe.index));
+    }
+    std::ranges::sort(spans, {}, &Columns::first);
+    for (int n = (box.columns.first - stripe.first_column) * kPerColumn; const Columns& span : spans) {
+      const int end = (std::min(span.end, box.columns.end) - stripe.first_column) * kPerColumn;
+      for (n = std::max(n, (span.first - stripe.first_column) * kPerColumn); n < end; ++n) {
+        if (!only_near_axes || is_near_an_axis(stage, rays, n)) pixels.push_back(n);
+      }
+    }
   }
 }
 
@@ -244,7 +261,7 @@ Work paint_boxes(const Stage& stage, const Optics& optics, std::span<const BoxTo
   Work work;
   for (const BoxToDraw& box : boxes) {
     if (cancelled.load(std::memory_order_relaxed)) break;
-    list_steep_rays(stage, box, stripe, scratch.doubtful);
+    list_steep_rays(stage, box, stripe, scratch.rays, scratch.doubtful);
     const int pixels = (box.columns.end - box.columns.first) * kQuadsPerColumn * kQuadPixels;
     if (box.precision == Precision::doubles || 2 * std::ssize(scratch.doubtful) > pixels) {
       work += exact.paint(box);

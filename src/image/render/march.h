@@ -19,6 +19,12 @@ enum class Precision : uint8_t {
   doubles,
 };
 
+// The rays that pass this part of the stage take doubles.
+struct SteepSpot {
+  Box box;
+  bool only_near_axes = false;  // Only those within kNearAxis of an axis do.
+};
+
 // Blocks that are drawn from one brick, in one go. Rays take a sample on each face between them, and do not start anew.
 // If there are such faces, no block needs Precision::doubles, and kLeastBeamPixels fit.
 struct BoxToDraw {
@@ -34,7 +40,7 @@ struct BoxToDraw {
   float widest_beam_pixels;
   float slip;  // How far a sample can be from its place, in voxels of the brick.
   Precision precision = Precision::floats;
-  std::span<const Box> steep;  // On the stage. The rays that pass these take doubles.
+  std::span<const SteepSpot> steep;
   // Set if colours come from a second field. Its brick is null where it has no data, which takes doubles.
   const Colouring* colouring = nullptr;
   const Brick* colour_brick = nullptr;

@@ -327,6 +327,25 @@ TEST_P(PrecisionTest, AViewAlongCellsOfWholeStepsStaysInSinglePrecision) {
   EXPECT_LT(worst(slats, view), 0.3);
 }
 
+// The eye lies on or near a plane of centres, so the steps along that axis all do.
+TEST_P(PrecisionTest, OnlyTheRaysNearAnAxisTakeDoubles) {
+  const Transfer transfer{Scale::linear, 10, {{1, kRed, 0}, {2, kGreen, 1}, {3, kBlue, 1.5}}};
+  for (int axis = 0; axis < 3; ++axis) {
+    const WholeVolume slats({{33, 33, 33}, 64},
+                            [&](const Index3& at) { return (2 + wave(at)) * (at[axis] % 8 ? 1 : 1e4); });
+    for (const double beside : {0.0, 2e-4, -1e-3}) {
+      Vec3 eye{{16.2, 16.3, 16.1}}, along{};
+      eye[axis] = 2.5 + beside, along[axis] = 1;
+      const View view{65, 65, {eye, eye + along, {{1, 2, 3}}, Lens::perspective, 60}, transfer};
+      SCOPED_TRACE(testing::Message() << "axis " << axis << ", " << beside);
+      const double share = share_in_doubles(slats, view, 0);
+      EXPECT_GT(share, 0);
+      EXPECT_LT(share, 0.05);
+      EXPECT_LT(worst(slats, view), 0.3);
+    }
+  }
+}
+
 // An expected failure. The picture is right, but slow.
 TEST_P(PrecisionTest, KnownIssueAViewAlongCellsOfAnyLengthStaysInSinglePrecision) {
   const auto [slats, view] = wide_slats(4.7);

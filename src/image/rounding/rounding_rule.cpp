@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numbers>
 
 #include "common/volume/picture_kind.h"
 
@@ -26,9 +27,6 @@ constexpr double kDriftOfVariedSamples = 0.25;
 
 constexpr RoundingRule::Clearance kFarFromPlanes{0.5, 0.5, 0.5, 0.5};
 constexpr RoundingRule::Clearance kNoPlanes{kInfinity, kInfinity, kInfinity, kInfinity};
-
-// In radians. Beyond it, the samples of neighbouring rays no longer keep to one plane.
-constexpr double kNearAxis = 0.05;
 
 // A time at a face rounds four times, each by a share of itself. So near the eye it slips less than a position does.
 // The ray's start has an error too, for which this share of a position's slip is always kept.
@@ -102,6 +100,10 @@ RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const Sen
       on_axis_[axis] = from_steps_[axis] = kFarFromPlanes;  // No ray runs along it.
       continue;
     }
+    // A cone looks larger towards the picture's corners.
+    const double cosine = std::max(std::abs(axes.forward[axis]), 1 / std::hypot(1.0, corner));
+    const double radius = kNearAxis * view.height / (2 * axes.half_height);
+    pixels_near_axis_ = std::max(pixels_near_axis_, std::numbers::pi * radius * radius / std::pow(cosine, 3));
     const double doubt = tilt * (corner + tilt * farthest_);
     from_steps_[axis] = clearance_from_steps(axis, doubt);
     // If a voxel is a whole number of steps long, all planes keep as clear of them as the first few.
@@ -164,13 +166,21 @@ RoundingRule::Leeway RoundingRule::leeway_in(const Index3& block) const {
     if (low <= drawn_.min[axis]) narrow(leeway.on_faces, on_low_face_[axis]);
     if (high >= drawn_.max[axis]) narrow(leeway.on_faces, on_high_face_[axis]);
   }
-  for (int axis = 0; gaps == Vec3{} && axis < 3; ++axis) narrow(leeway.on_faces, at_eye_[axis]);
   const Vec3 aside = tilts_ ? *tilts_ : distances_from_axes(gaps);
   const auto nearest = std::ranges::min_element(aside) - aside.begin();
   leeway.sideways = tilts_ ? nudge_ : nudge_ * std::sqrt(dot(gaps, gaps));
   leeway.along_axis = nudge_ * aside[nearest];
   leeway.on_axis = on_axis_[nearest];
   leeway.from_steps = from_steps_[nearest];
+  for (int axis = 0; gaps == Vec3{} && axis < 3; ++axis) {
+    narrow(leeway.on_faces, at_eye_[axis]);
+    if (!tilts_) narrow(leeway.on_axis, on_axis_[axis]), narrow(leeway.from_steps, from_steps_[axis]);
+  }
+  return leeway;
+}
+
+RoundingRule::Leeway RoundingRule::off_axes(Leeway leeway) const {
+  if (!tilts_) leeway.on_axis = leeway.from_steps = kFarFromPlanes;
   return leeway;
 }
 

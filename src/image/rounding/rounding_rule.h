@@ -26,6 +26,9 @@ constexpr double kClearSlips = 1 / (2 * kMostRoundingError);
 // Where a face or the eye is nearer than that, the kernel pins the samples within this many slips of it to its place.
 constexpr double kPinReachSlips = 4;
 
+// In radians. Further than this from an axis, the samples of neighbouring rays no longer keep to one plane.
+constexpr double kNearAxis = 0.05;
+
 // How the rounding of single precision acts on one block at one level. Lengths are in the dataset's units.
 struct Rounding {
   // Whether no group of samples keeps close to a plane of voxel centres, or to each other.
@@ -43,6 +46,7 @@ struct Rounding {
   // The largest Sensitivity::change_between neighbouring voxels that floats can draw. It is negative if they cannot
   // even draw a constant field of these values.
   double most_change(const Sensitivity& values) const;
+  bool operator==(const Rounding&) const = default;
 };
 
 // The diagonal of some voxels of a level, in level-0 steps.
@@ -66,6 +70,10 @@ class RoundingRule {
     Clearance on_cut{};      // Of the samples on a cut's faces, which are not pinned.
   };
   Leeway leeway_in(const Index3& block) const;
+  // Under perspective, that of the rays beyond kNearAxis from every axis. Otherwise the same.
+  Leeway off_axes(Leeway leeway) const;
+  // About how many pixels the other rays have, around one axis.
+  double pixels_near_axis() const { return pixels_near_axis_; }
 
   // The kernel's times and positions count from the corner of a scene or brick, whose diagonal is `span` level-0 steps.
   Rounding at(const Leeway& leeway, Level level, double span) const;
@@ -85,6 +93,7 @@ class RoundingRule {
   double step_, voxel_edge_, longest_ray_, depth_per_length_;
   // What a hundredth of a pixel moves a ray by, in steps. Under perspective, that is for each unit of distance.
   double nudge_;
+  double pixels_near_axis_ = 0;
   // Without perspective, the sines of the angles between the rays and the axes.
   std::optional<Vec3> tilts_;
   // By axis.

@@ -49,8 +49,16 @@ ExactShares::ExactShares(const Geometry& geometry, const View& view, const Sensi
   }
 }
 
-Float4 ExactShares::of(const Index3& block, const Summary& summary, const Sensitivity& values) const {
+Float4 ExactShares::of(const Index3& block, const Summary& summary, const Sensitivity& values, float rays) const {
   const RoundingRule::Leeway leeway = rule_.leeway_in(block);
+  const Float4 near_axis = chances(leeway, summary, values);
+  if (sum_of(near_axis) == 0 || !(rule_.pixels_near_axis() < rays)) return near_axis;
+  const Float4 off_axes = chances(rule_.off_axes(leeway), summary, values);
+  return off_axes + static_cast<float>(rule_.pixels_near_axis() / rays) * (near_axis - off_axes);
+}
+
+Float4 ExactShares::chances(const RoundingRule::Leeway& leeway, const Summary& summary,
+                            const Sensitivity& values) const {
   const double of_range = values.change_between(summary.min, summary.max);
   std::optional<double> per_voxel;
   Float4 shares{};

@@ -12,10 +12,13 @@ class ExactShares {
  public:
   ExactShares(const Geometry& geometry, const View& view, const SensitivityTable& table);
 
-  // By level: the chance that the block is drawn so. `values` is the sensitivity of the summary's range.
-  Float4 of(const Index3& block, const Summary& summary, const Sensitivity& values) const;
+  // By level: the expected share of the block's `rays`. `values` is the sensitivity of the summary's range.
+  Float4 of(const Index3& block, const Summary& summary, const Sensitivity& values, float rays) const;
 
  private:
+  // By level: the chance that rays with this leeway are drawn so.
+  Float4 chances(const RoundingRule::Leeway& leeway, const Summary& summary, const Sensitivity& values) const;
+
   const SensitivityTable& table_;
   RoundingRule rule_;
   double weight_of_range_;

@@ -91,7 +91,7 @@ Setting setting_of(const SurveySums& surveyed) {
 }
 
 RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& looks, const Survey& survey,
-                   const SceneLayout& layout, Float4 exact_share) {
+                   const SceneLayout& layout, const ExactShares& exact, const Summary& summary) {
   const Look& look = looks.shown[listed.look];
   const SurveySums& surveyed = survey.block_sums[listed.look];
   Footprint footprint = listed.footprint;
@@ -102,6 +102,8 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
   const float to_picture = kErrorScale * footprint.path * setting.exposure / survey.foreground_pixels;
 
   const Fullness fullness = setting.structure == 1 ? look.fullness : look.fullness.times(setting.structure);
+  const Float4 exact_share =
+      layout.has_surfaces ? Float4{} : exact.of(listed.at, summary, look.sensitivity, footprint.rays);
   RankedBlock block{.id = listed.id,
                     .effort = predict_effort(footprint, fullness, exact_share, layout),
                     .seen = bounded(predict_seen(footprint, fullness, layout.block_edge))};
@@ -234,10 +236,7 @@ Ranking Ranker::rank(const View& view) const {
   for (const Listed& block : listed) {
     if (const SurveySums& surveyed = survey.block_sums[block.look]; surveyed.seen_weight > 0)
       setting = setting_of(surveyed);
-    const Float4 exact_share =
-        view.surfaces ? Float4{}
-                      : exact.of(block.at, state_->summaries[block.id], looks->shown[block.look].sensitivity);
-    blocks.push_back(assess(block, setting, *looks, survey, layout, exact_share));
+    blocks.push_back(assess(block, setting, *looks, survey, layout, exact, state_->summaries[block.id]));
     if (!view.cut.empty()) add_effort_of_cut(geometry, view.cut, block, layout, blocks_deep, blocks.back());
     blocks.back().is_on_edge = is_on_edge(block.at, projection.blocks());
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
