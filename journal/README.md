@@ -39,6 +39,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [tiles](tiles.md) | How few bytes does a cold view need? |
 | | [fresh-memory](fresh-memory.md) | Where does a large brick get decoded? |
 | | [large-bricks](large-bricks.md) | What do blocks of 64 MB cost, and what did the planner get wrong about them? |
+| | [views-from-inside](views-from-inside.md) | Why were views from inside large blocks overpriced? |
 | | [figures-of-the-parts](figures-of-the-parts.md) | What did each part measure when it was built? |
 | | [network](network.md) | How do nodes talk? |
 | | [measuring](measuring.md) | How does a holder learn its speed, cores and link? |

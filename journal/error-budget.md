@@ -26,7 +26,7 @@ either side. So contrast and no data depend on the view:
 
 | the block's samples | when | slip that counts | no data |
 |---|---|---|---|
-| keep together | The steps of rays along an axis are within 500 slips of a plane of voxel centres, or a face or the eye is within 5 slips or 10⁻⁴ voxels. Or neighbouring rays are under 100 slips apart. | all | doubles within 5 slips, and otherwise checked |
+| keep together | The steps of rays along an axis are within 500 slips of a plane of voxel centres (under perspective, only rays within 0.05 radians of it count), or a face or the eye is within 5 slips or 10⁻⁴ voxels. Or neighbouring rays are under 100 slips apart. | all | doubles within 5 slips, and otherwise checked |
 | are scattered, near the eye or an axis through it | Within some voxels of those, under perspective. Or anywhere, if the eye is within 5 slips of a plane of centres but not on it. | 1/256 | checked |
 | are scattered | Otherwise, as in most frames | none | floats, but checked for parallel rays that lean from the axes |
 

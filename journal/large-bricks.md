@@ -87,6 +87,7 @@ On those 24 cores a whole minute at that load gave 22.7 and 30.5 (`2ef38caf`), a
 
 In two traced runs, the worst frames were thin shells and opaque views, which need nearly every ray at level 0. About half were planned too coarse, at a high price.
 The others lost a central block, whose three holders were full or slowed, to a coarser level. One such block needs 0.5 to 0.8 s of all three.
+Some [views from inside](views-from-inside.md) were also overpriced.
 
 None of four rules gained more than the noise, so none was kept. The real runs shared their machine. The simulator had 64 blocks on 48 holders, and its figure is the mean of six seeds.
 
@@ -98,5 +99,7 @@ None of four rules gained more than the noise, so none was kept. The real runs s
 | A vital piece's late second try gets a backup one level coarser | | 21.1 |
 | The last two | not run; 25.6 | |
 | Those, and idle holders borrow whatever the price | 22.1; 24.0 | |
+
+The noise was measured by accident: two builds that we took to differ were the same, `d95fe271`. Seeds 61 to 66 gave 23.8, 26.6, 24.8, 25.3, 32.8 and 23.9 dB once, and 25.5, 22.9, 26.1, 26.5, 31.2 and 24.9 the other time.
 
 Clearing fresh pages took a fifth of the nodes' processor time in the first minute. Over nine tenths of that is on threads that do not draw, which keep hot bricks decoded in idle moments.
