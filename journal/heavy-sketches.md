@@ -17,3 +17,5 @@ Twelve holders, slowed 6 to 30 times, drew 125 random views of surfaces for each
 
 Seed 1 was also used to find the cause. The rule does nothing for holders that slow down after admission, since their sketch seemed light.
 Barring the finer pass from urgent backups would cover that, but those backups save a frame whose sketch is stuck on a straggler. It was not tried.
+
+The main job's sketches are far lighter. On a machine of its own without AVX-512, seeds 53000 to 53002 had 34.9, 38.6 and 39.3 dB before (`fa333029`), and 39.9, 37.2 and 38.4 after (`d95fe271`).

@@ -95,3 +95,12 @@ In eight runs with seed 7731, **98 promises held, 15 broke and 123 were unchecke
 - Beside a derivation on the slowest holders, one read of voxels and one repair each outlasted 60 s.
 - Holders limited to 2 Mbit/s were twice missing from `…/holders`, and logged no order for 14 timeouts.
 - A 409 took 2.3 s during a catalog fault.
+
+## Repeated at `078603f1`
+
+With seed 8842, **105 promises held, 8 broke and 123 were unchecked**. No pixel or number was wrong, no block lost and no final frame late.
+
+- 15 frames had holes, 3 of them with no holder's fault. No `failure` named a healthy holder.
+- Slow holders were three times missing from `…/holders`, and logged no order for three timeouts.
+- Two refusals took 482 and 814 ms during catalog faults.
+- Just after a loss of the catalog, two uploads got 409 `not_recovered`, and `dlvr recover` awaited "a holder" without naming the absent one. The checker counts both as breaches. Neither was traced.

@@ -36,3 +36,5 @@ Means of the 38 views at level 0, in ms of one core, as decoding + drawing. Up t
 | opaque | 21 + 83 | 21 + 24 |
 
 Overviews with gaps in their transfer function have the opposite fault, which remains: at level 0 with 128² rays, they take 2.2 to 2.6 times their forecast.
+
+The change has not been compared with the commit before it on a whole cluster.
