@@ -1,4 +1,4 @@
-import { Refusal, patienceFor, pause } from "./gateways.js";
+import { Refusal, lacksCatalog, patienceFor, pause } from "./gateways.js";
 import { readManifest } from "./png.js";
 
 export const GRACE_MS = 200;
@@ -26,6 +26,7 @@ const BLOCKED = {
  * @property {FrameRequest} request
  * @property {number} askedAt
  * @property {boolean} ended
+ * @property {number} [refusals] By gateways without the catalog.
  *
  * @typedef {object} Listener
  * @property {(frame: Frame, newest: boolean) => void} frame `newest` is whether it answers the newest request.
@@ -224,6 +225,10 @@ export class Feed {
     /** @type {Notice} */
     const notice = JSON.parse(text);
     const ask = this.#asks.get(notice.seq ?? this.#seq);
+    if (ask && ask === this.#awaited && lacksCatalog(notice)) {
+      ask.refusals = (ask.refusals ?? 0) + 1;
+      if (ask.refusals < this.#gateways.urls.length) return this.#moveOn();
+    }
     if (notice.status === "refused") this.#unansweredSince = undefined;
     if (ask) this.#fail(ask, notice);
   }

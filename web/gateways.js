@@ -22,7 +22,21 @@ export class Refusal extends Error {
   }
 }
 
+/**
+ * Whether the gateway could not ask the catalog, so that another may know better.
+ * @param {{reason: string}} refusal
+ */
+export const lacksCatalog = ({ reason }) => ["from_memory", "catalog_down"].includes(reason);
+
 class NotAGateway extends Error {}
+
+class FromMemory extends Error {
+  /** @param {unknown} answer */
+  constructor(answer) {
+    super("the gateway does not reach the catalog");
+    this.answer = answer;
+  }
+}
 
 /** @param {number} ms */
 function timeout(ms, controller = new AbortController()) {
@@ -146,6 +160,7 @@ export class Gateways extends EventTarget {
       });
       this.#waitsMs = [...this.#waitsMs, performance.now() - sentAt].slice(-TIMED_CALLS);
       if (answer.ok && sentAt > this.#refusedAt) this.#noteTokenRefusal(url, "");
+      if (options.mustBeCurrent && answer.headers.has("Dlvr-From-Memory")) throw new FromMemory(await read(answer));
       if (answer.ok) return await read(answer);
       const notice = await answer.json().catch(() => undefined);
       if (notice?.status === "refused" && answer.status === 401) this.#noteTokenRefusal(url, notice.message);
@@ -159,25 +174,30 @@ export class Gateways extends EventTarget {
   }
 
   /**
-   * The same, to the first gateway that answers.
+   * The same, to the first gateway that answers. What one says without the catalog counts only if no other has it.
    * @param {string} path
    * @param {CallOptions} options
    * @returns {Promise<any>}
    */
   async call(path, options = {}) {
     let failure = new Error("no gateway answers");
+    /** @type {FromMemory | undefined} */
+    let remembered;
     for (let tries = 0; tries < this.urls.length; tries++) {
       const url = this.url;
       try {
         // They may all be merely far away, so the last gets the usual time.
         const silenceMs = tries + 1 < this.urls.length ? options.silenceMs : undefined;
-        return await this.callAt(url, path, { ...options, silenceMs });
+        return await this.callAt(url, path, { ...options, silenceMs, mustBeCurrent: true });
       } catch (error) {
-        if (error instanceof Refusal || options.cancel?.aborted) throw error;
-        if (error instanceof NotAGateway) failure = error;
+        const isWithoutCatalog = error instanceof FromMemory || (error instanceof Refusal && lacksCatalog(error));
+        if ((error instanceof Refusal && !isWithoutCatalog) || options.cancel?.aborted) throw error;
+        if (error instanceof NotAGateway || error instanceof Refusal) failure = error;
+        if (error instanceof FromMemory) remembered ??= error;
         this.leave(url);
       }
     }
+    if (remembered) return remembered.answer;
     throw failure;
   }
 }

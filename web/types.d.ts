@@ -193,6 +193,8 @@ interface CallOptions {
   patienceMs?: number;
   /** How long the gateway may give no sign of life, if there is another. */
   silenceMs?: number;
+  /** Whether an answer from the gateway's memory is thrown instead of given. */
+  mustBeCurrent?: boolean;
   cancel?: AbortSignal;
 }
 

@@ -21,6 +21,11 @@ class Refused(DlvrError):
         self.reason: str = refusal.get("reason", "")
         self.retry_limit_ms: int | None = refusal.get("retry_limit_ms")
 
+    @property
+    def lacks_catalog(self) -> bool:
+        """Whether the gateway could not ask the catalog, so that another may know better."""
+        return self.reason in ("from_memory", "catalog_down")
+
     def __reduce__(self) -> tuple[Any, ...]:
         return type(self), ({"message": str(self)},), self.__dict__
 
@@ -54,6 +59,10 @@ class BadVolume(DlvrError, ValueError):
 
 class MissingBlocksWarning(UserWarning):
     """A frame has holes, which could be mistaken for physics."""
+
+
+class FromMemoryWarning(UserWarning):
+    """No gateway reaches the catalog, so a list or a description may lack the latest changes."""
 
 
 class OtherDataWarning(UserWarning):

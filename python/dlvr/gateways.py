@@ -13,6 +13,7 @@ import socket
 import ssl
 import threading
 import time
+import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -21,7 +22,7 @@ from typing import Any
 from urllib.parse import quote, urlsplit
 
 from .backoff import Backoff
-from .errors import BadSetup, Refused, Unreachable
+from .errors import BadSetup, FromMemoryWarning, Refused, Unreachable
 from .forking import ForkSafe
 from .quantities import units_of
 
@@ -51,6 +52,24 @@ class Timing:
     body_s: float = 0
     # When the call was sent, for as long as it waits for a header on a connection that had lain idle.
     unheard_since: float | None = None
+
+
+class _FromMemory(bytes):
+    """The answer of a gateway that could not ask the catalog."""
+
+
+def _best_of(failures: list[Unreachable | Refused | _FromMemory]) -> bytes:
+    """For when no gateway that reaches the catalog has answered."""
+    for failure in failures:
+        if isinstance(failure, _FromMemory):
+            message = "no gateway reaches the catalog, so this may lack the latest changes"
+            warnings.warn(message, FromMemoryWarning, stacklevel=1)
+            return failure
+    for failure in failures:
+        if isinstance(failure, Refused):
+            raise failure
+    kind = BadSetup if all(isinstance(failure, BadSetup) for failure in failures) else Unreachable
+    raise kind("; ".join(map(str, failures)))
 
 
 def patience_for(limit_s: float) -> float:
@@ -291,7 +310,7 @@ class Gateways(ForkSafe):
                     threading.Thread(target=ask, args=(url, Timing(), True), daemon=True).start()
 
         tried: list[str] = []
-        failures: list[Unreachable] = []
+        failures: list[Unreachable | Refused | _FromMemory] = []
         is_suspect = True
         try:
             while True:
@@ -303,22 +322,27 @@ class Gateways(ForkSafe):
                     timings[tried[-1]] = Timing()
                     threading.Thread(target=ask, args=(tried[-1], timings[tried[-1]]), daemon=True).start()
                 elif len(failures) == len(tried) + sum(url not in timings for url in tried):
-                    kind = BadSetup if all(isinstance(failure, BadSetup) for failure in failures) else Unreachable
-                    raise kind("; ".join(map(str, failures)))
+                    return _best_of(failures)
                 try:
                     url, outcome = outcomes.get(timeout=patience_s / 2)
                 except queue.Empty:
                     repeat_unheard_calls()
-                    is_suspect = bool(untried) and self.is_silent(tried[-1], patience_s)
+                    has_answer = not all(isinstance(failure, Unreachable) for failure in failures)
+                    is_suspect = bool(untried or has_answer) and self.is_silent(tried[-1], patience_s)
+                    if is_suspect and not untried:
+                        return _best_of(failures)
                     continue
                 if not isinstance(outcome, Unreachable) and not self.have_answered:
                     with contextlib.suppress(Unreachable):
                         self.probe(url, max(patience_s, LONGEST_ROUND_TRIP_S))
-                if isinstance(outcome, bytes):
+                if isinstance(outcome, Unreachable | _FromMemory) or (
+                    isinstance(outcome, Refused) and outcome.lacks_catalog
+                ):
+                    failures.append(outcome)
+                elif isinstance(outcome, bytes):
                     return outcome
-                if not isinstance(outcome, Unreachable):
+                else:
                     raise outcome
-                failures.append(outcome)
                 is_suspect = True
         finally:
             hangup()
@@ -384,7 +408,7 @@ class Gateways(ForkSafe):
                     self.demote(url)
                 raise
             self._known.add(url)
-            return answer
+            return _FromMemory(answer) if response.getheader("Dlvr-From-Memory") else answer
 
     def close(self, least_idle_s: float = 0) -> None:
         for url in self.urls:

@@ -110,6 +110,7 @@ class Race:
         self._awaited: set[str] = set()
         self._dialling_ms: dict[str, int] = {}  # What text_of() has taken off the limit.
         self._refusal: Refused | None = None
+        self._last_resort: Refused | None = None  # Of a gateway without the catalog.
         self._over = False
         self.hangup = Hangup()
 
@@ -138,6 +139,9 @@ class Race:
             self._changed.notify_all()
 
     def refuse(self, url: str, refusal: Refused) -> None:
+        if refusal.lacks_catalog:
+            self._last_resort = refusal
+            return self.give_up_on(url, refusal)
         if refusal.retry_limit_ms and (dialling_ms := self._dialling_ms.get(url)):  # The next try may need it too.
             suggested = min(refusal.retry_limit_ms + math.ceil(_DIALLING_SLACK * dialling_ms), LONGEST_LIMIT_MS)
             message = str(refusal).replace(f" {refusal.retry_limit_ms} ms", f" {suggested} ms")
@@ -169,7 +173,7 @@ class Race:
             if outcome is not None:
                 raise outcome
         except queue.Empty:
-            raise self._refusal or self._late() from None
+            raise self._refusal or self._last_resort or self._late() from None
         finally:
             self.deliver(None)
             self.hangup()
@@ -194,6 +198,8 @@ class Race:
                 urls = [url for url in self._gateways.urls if not isinstance(self._failures.get(url), BadSetup)]
                 if not urls or (not self._gateways.have_answered and time.monotonic() > began + _LONGEST_SEARCH_S):
                     break
+                if self._last_resort and all(url in asked_at for url in urls):
+                    break
                 free = [url for url in urls if url not in self._awaited]
                 url = min(free, key=lambda url: asked_at.get(url, -math.inf), default=None)
                 if url is None or time.monotonic() < asked_at.get(url, -math.inf) + _PAUSE_S:
@@ -212,7 +218,7 @@ class Race:
             self._changed.wait_for(lambda: self._over or self._refusal or not self._awaited, self.seconds_left())
             self._changed.wait_for(lambda: self._over or not self._awaited, _LONGEST_WAIT_OF_REFUSAL_S)
             if self._refusal or not self._awaited:
-                self.deliver(self._refusal or self._late())
+                self.deliver(self._refusal or self._last_resort or self._late())
 
     def _fails(self, url: str) -> bool:
         """Waits until the race is over, or the gateway is dead or stalled. It is silent while it draws, so ask it."""

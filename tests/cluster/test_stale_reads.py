@@ -99,7 +99,8 @@ def test_a_denial_from_memory_says_so(cluster: Cluster) -> None:
         return [(answer.status, answer.json()["reason"]) for answer in answers]
 
     statuses, reasons = zip(*denials(), strict=True)
+    assert statuses == (409, 404, 404, 404, 404)
     assert reasons == ("not_ready", "no_such_timestep", "no_such_dataset", "no_such_dataset", "not_saved")
     cluster.catalog[0].pause()
     wait_for(lambda: is_saved(noise.put(0)), "the upload")
-    assert denials() == [(status, "from_memory") for status in statuses]
+    assert denials() == [(503, "from_memory")] * 5

@@ -177,13 +177,14 @@ Async<> Catalog::catch_up() {
   if (!caught_up) throw was_replaced() ? Etcd::restored() : catalog_down();
 }
 
-Async<> Catalog::try_catch_up(Duration patience) {
-  if (started() && !up_) co_return;
-  co_await await_probe(Clock::now() + (started() ? patience : kStartPatience));
+Async<Freshness> Catalog::try_catch_up(Duration patience) {
+  if (started() && !up_) co_return Freshness::from_memory;
+  const bool caught_up = co_await await_probe(Clock::now() + (started() ? patience : kStartPatience));
   if (!started()) throw catalog_down();
+  co_return caught_up ? Freshness::current : Freshness::from_memory;
 }
 
-Async<> Catalog::catch_up_unless_down() {
+Async<Freshness> Catalog::catch_up_unless_down() {
   if (!started()) co_return co_await try_catch_up();
   const uint64_t needed = request_probe();
   // It may be back, and have taken another gateway's writes, before a probe of ours has shown that.
@@ -191,6 +192,8 @@ Async<> Catalog::catch_up_unless_down() {
   while (probes_ended_ < needed && (answers_ || Clock::now() < give_up)) {
     co_await probed_.wait(answers_ ? Time::max() : give_up);
   }
+  const bool caught_up = probes_ended_ >= needed && up_;
+  co_return caught_up ? Freshness::current : Freshness::from_memory;
 }
 
 Async<> Catalog::load_pages(KeyRange keys) {

@@ -10,6 +10,9 @@
 
 namespace dlvr {
 
+// Whether a replica has all that was acknowledged before the question. What one from memory lacks may well exist.
+enum class [[nodiscard]] Freshness { current, from_memory };
+
 // Keeps a Replica in step with etcd, and writes to etcd. What needs etcd throws an unavailable Fault while it is down.
 // References into the replica last only until the caller next waits.
 class Catalog {
@@ -40,10 +43,10 @@ class Catalog {
 
   // Returns once the replica has everything that was acknowledged before the call. Callers share the work.
   Async<> catch_up();
-  // The same, but makes do with the replica as it is if the catalog is down or slow. Throws only before started().
-  Async<> try_catch_up(Duration patience = std::chrono::milliseconds(1500));
-  // For a caller that would otherwise say that something does not exist. It makes do only once the catalog is down.
-  Async<> catch_up_unless_down();
+  // The same, but gives up if the catalog is down or slow. Throws only before started().
+  Async<Freshness> try_catch_up(Duration patience = std::chrono::milliseconds(1500));
+  // For a caller that would otherwise say that something does not exist. It gives up only once the catalog is down.
+  Async<Freshness> catch_up_unless_down();
 
   // Returns once the replica has got as far as this revision of a live key.
   Async<> reach(Revision revision);

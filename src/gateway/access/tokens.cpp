@@ -23,20 +23,26 @@ std::optional<std::string> hash_for(const std::map<std::string, User>& users, co
   return std::nullopt;
 }
 
-// Another gateway may just have made the token, so a 401 from memory could be false.
-Async<> catch_up_for_frame(Catalog& catalog, std::string hash) {
+Async<Freshness> catch_up_for_frame(Catalog& catalog, std::string hash) {
   const Time began = Clock::now();
   const auto can_tell = [&] { return catalog.current_at() >= began || catalog.directory().users.contains(hash); };
-  co_await catalog.try_catch_up(kRollCallAfter);
-  if (can_tell()) co_return;
+  std::ignore = co_await catalog.try_catch_up(kRollCallAfter);
+  if (can_tell()) co_return Freshness::current;
   const bool is_silent = co_await catalog.etcd().is_majority_silent(began + kSilencePatience);
-  if (can_tell()) co_return;
-  if (is_silent) {
-    throw Fault(FaultKind::unavailable, "catalog_down",
-                "this gateway does not know the token, and the catalog is not answering whether it is new: check the "
-                "token, and ask again");
-  }
-  co_await catalog.catch_up_unless_down();
+  if (can_tell()) co_return Freshness::current;
+  if (is_silent) co_return Freshness::from_memory;
+  co_return co_await catalog.catch_up_unless_down();
+}
+
+// Another gateway may just have made the token, so a 401 from memory could be false.
+Async<> look_up(Catalog& catalog, std::string hash, CallKind kind) {
+  Async<Freshness> catching_up =
+      kind == CallKind::frame ? catch_up_for_frame(catalog, hash) : catalog.catch_up_unless_down();
+  const Freshness freshness = co_await std::move(catching_up);
+  if (freshness == Freshness::current || catalog.directory().users.contains(hash)) co_return;
+  throw Fault(FaultKind::unavailable, "catalog_down",
+              "this gateway does not know the token, and the catalog is not answering whether it is new: check the "
+              "token, and ask again");
 }
 
 }  // namespace
@@ -63,7 +69,7 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
   const std::string hash = hash_of_token(token);
   if (hash == admin_hash_) {
     // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
-    if (!lease_.is_valid()) co_await catalog_.try_catch_up(kAdminPatience);
+    if (!lease_.is_valid()) std::ignore = co_await catalog_.try_catch_up(kAdminPatience);
     const Permit permit = Permit::of_admin(hash, &catalog_);
     const bool needs_holders = kind == CallKind::change || (kind != CallKind::rescue && catalog_.directory().is_lost);
     if (!permit.is_revoked() && needs_holders) co_await copies_.require_heard("too_few_holders");
@@ -73,11 +79,7 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
   co_await lease_.require();
   const bool is_known = catalog_.directory().users.contains(hash) || catalog_.directory().lost_tokens.contains(hash);
   if (!is_known && !token.empty()) {
-    if (kind == CallKind::frame) {
-      co_await catch_up_for_frame(catalog_, hash);
-    } else {
-      co_await catalog_.catch_up_unless_down();
-    }
+    co_await look_up(catalog_, hash, kind);
     co_await lease_.require();
   }
   if (catalog_.directory().users.contains(hash)) co_await copies_.require_heard(kCutOff);
@@ -125,13 +127,11 @@ Async<> Tokens::revoke(std::string user, Permit permit) {
   if (!hash) throw Fault(FaultKind::not_found, "no_such_user", "there is no token for that user");
 }
 
-Async<std::vector<User>> Tokens::users() {
-  co_await catalog_.try_catch_up();
-  co_await lease_.require();
+std::vector<User> Tokens::users() const {
   std::vector<User> users;
   for (const auto& [hash, user] : catalog_.directory().users) users.push_back(user);
   std::ranges::sort(users, {}, &User::name);
-  co_return users;
+  return users;
 }
 
 }  // namespace dlvr

@@ -19,7 +19,7 @@ class Tokens {
   Async<Permit> authenticate(std::string token, CallKind kind);
   Async<std::string> create(User user, Permit permit);
   Async<> revoke(std::string user, Permit permit);
-  Async<std::vector<User>> users();
+  std::vector<User> users() const;
 
  private:
   void log_void_tokens();

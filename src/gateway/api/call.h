@@ -52,6 +52,7 @@ struct Answer {
   std::string body;
   std::string_view content_type = "application/json";
   bool has_own_rate = false;  // So it does not count among the user's bytes.
+  Freshness freshness = Freshness::current;
 };
 
 inline Answer json_answer(const Json& json) { return {200, dump(json)}; }

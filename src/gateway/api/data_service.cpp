@@ -87,15 +87,17 @@ struct DataService::Parts {
   }
 
   // A slow catalog must not make a saved block seem unsaved.
-  Async<DatasetPtr> fresh_dataset(const BlockPath& path) {
+  Async<Listing<DatasetPtr>> fresh_dataset(const BlockPath& path) {
+    Freshness freshness{};
     if (is_complete(path)) {
-      co_await context.catalog.try_catch_up();
+      freshness = co_await context.catalog.try_catch_up();
     } else {
-      co_await context.catalog.catch_up_unless_down();
+      freshness = co_await context.catalog.catch_up_unless_down();
       co_await recovery.await_first_pass();
     }
     co_await lease.require();
-    co_return co_await find_same_dataset(context, path.dataset, path.dataset_id, path.timestep);
+    DatasetPtr dataset = co_await find_same_dataset(context, path.dataset, path.dataset_id, path.timestep);
+    co_return Listing<DatasetPtr>{std::move(dataset), freshness};
   }
 
   uint32_t or_first_ready(std::optional<uint32_t> timestep, DatasetId dataset) const {
@@ -181,22 +183,20 @@ struct DataService::Parts {
   }
 
   // Before a frame is told that its timestep is absent. While the catalog works, another gateway may have saved it.
-  // Gives false if the catalog is silent.
-  Async<bool> catch_up_for(FrameLimit frame) {
-    const std::function catch_up = [this](size_t) -> Async<bool> {
-      co_await context.catalog.catch_up_unless_down();
-      co_return true;
-    };
+  Async<Freshness> catch_up_for(FrameLimit frame) {
+    const std::function catch_up = [this](size_t) { return context.catalog.catch_up_unless_down(); };
     const Time verdict = frame.arrived + kFramePatience;
-    if (co_await result_by(frame.arrived + kFramePatience / 6, catch_up)) co_return true;
+    std::optional<Freshness> freshness = co_await result_by(frame.arrived + kFramePatience / 6, catch_up);
+    if (freshness) co_return *freshness;
     // The suggested limit is a patient one, or a catalog that is always slow could never deny anything. Such a frame
     // gives the members their whole time to be heard, even if this gateway was late to see it.
     const bool is_patient = frame.limit_ms >= kPatientLimitMs;
     const Time heard_by = is_patient ? Clock::now() + kFramePatience * 5 / 6 : verdict;
-    if (co_await context.etcd.is_majority_silent(heard_by)) co_return false;
+    if (co_await context.etcd.is_majority_silent(heard_by)) co_return Freshness::from_memory;
     const Time deadline = is_patient ? frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 2 : verdict;
-    if (!co_await result_by(deadline, catch_up)) throw no_time_for_catalog(frame);
-    co_return true;
+    freshness = co_await result_by(deadline, catch_up);
+    if (!freshness) throw no_time_for_catalog(frame);
+    co_return *freshness;
   }
 
   // So that a frame can follow an upload at once, whatever the catalog does next.
@@ -269,16 +269,13 @@ Async<ReadyTimestep> DataService::ready_timestep(std::string name, std::optional
   } catch (const Fault& fault) {
     if (fault.kind == FaultKind::unavailable) throw;
   }
-  bool is_answered = true;
-  if (frame) {
-    is_answered = co_await parts_->catch_up_for(*frame);
-  } else {
-    co_await parts_->context.catalog.catch_up_unless_down();
-  }
+  Async<Freshness> catching_up = frame ? parts_->catch_up_for(*frame) : parts_->context.catalog.catch_up_unless_down();
+  const Freshness freshness = co_await std::move(catching_up);
   try {
     co_return co_await parts_->known_timestep(name, timestep, frame);
   } catch (const Fault& fault) {
-    if (!is_answered && (fault.reason.starts_with("no_such_") || fault.reason == "not_ready")) throw from_memory(fault);
+    const bool is_denial = fault.reason.starts_with("no_such_") || fault.reason == "not_ready";
+    if (is_denial && freshness == Freshness::from_memory) throw from_memory(fault);
     throw;
   }
 }
@@ -315,28 +312,35 @@ Async<std::pair<DatasetState, uint32_t>> DataService::append(std::string name, A
 }
 
 Async<DatasetState> DataService::dataset(BlockPath path) {
-  const DatasetPtr found = co_await parts_->fresh_dataset(path);
-  co_return co_await state_of(parts_->context, found);
+  co_await parts_->context.require_current();
+  Listing<DatasetState> described = co_await describe(std::move(path));
+  co_return std::move(described.value);
 }
 
-Async<std::vector<DatasetState>> DataService::datasets() {
-  co_await parts_->context.catalog.try_catch_up();
+Async<Listing<DatasetState>> DataService::describe(BlockPath path) {
+  const Listing<DatasetPtr> found = co_await parts_->fresh_dataset(path);
+  DatasetState state = co_await state_of(parts_->context, found.value);
+  co_return Listing<DatasetState>{std::move(state), found.freshness};
+}
+
+Async<Listing<std::vector<DatasetState>>> DataService::datasets() {
+  const Freshness freshness = co_await parts_->context.catalog.try_catch_up();
   co_await parts_->recovery.await_first_pass();
   co_await parts_->lease.require();
   const auto by_name = parts_->context.catalog.directory().datasets;
   std::vector<DatasetState> states;
   states.reserve(by_name.size());
   for (const auto& entry : by_name) states.push_back(co_await state_of(parts_->context, entry.second));
-  co_return states;
+  co_return Listing<std::vector<DatasetState>>{std::move(states), freshness};
 }
 
 Async<void> DataService::delete_dataset(std::string name, Permit permit) {
   return dlvr::delete_dataset(parts_->context, parts_->revocations, std::move(name), std::move(permit));
 }
 
-Async<SavedBlocks> DataService::saved_blocks(BlockPath path, bool check_copies) {
-  const DatasetPtr found = co_await parts_->fresh_dataset(path);
-  const BlockTable block_table = co_await parts_->context.block_table(found, path.timestep);
+Async<Listing<SavedBlocks>> DataService::saved_blocks(BlockPath path, bool check_copies) {
+  const Listing<DatasetPtr> found = co_await parts_->fresh_dataset(path);
+  const BlockTable block_table = co_await parts_->context.block_table(found.value, path.timestep);
   SavedBlocks blocks;
   for (BlockId block = 0; block < block_table.geometry().block_count(); ++block) {
     if (is_saved(block_table.replicas()[block])) blocks.saved.push_back(block);
@@ -345,28 +349,18 @@ Async<SavedBlocks> DataService::saved_blocks(BlockPath path, bool check_copies) 
     const std::set<BlockId> lacking = co_await lacking_copies(parts_->context, block_table, blocks.saved);
     blocks.lacking_copies.assign(lacking.begin(), lacking.end());
   }
-  co_return blocks;
+  co_return Listing<SavedBlocks>{std::move(blocks), found.freshness};
 }
 
 Async<Geometry> DataService::geometry(BlockPath& path) {
-  const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
-  path.dataset_id = dataset->id;
-  co_return dataset->description.geometry;
+  const Listing<DatasetPtr> found = co_await parts_->fresh_dataset(path);
+  path.dataset_id = found.value->id;
+  co_return found.value->description.geometry;
 }
 
 Async<size_t> DataService::transfer_bytes(BlockPath& path) {
   const Geometry found = co_await geometry(path);
   co_return upload_bytes(found, path.block, path.last.value_or(path.block));
-}
-
-Async<size_t> DataService::expected_upload_bytes(BlockPath& path) {
-  try {
-    co_return co_await transfer_bytes(path);
-  } catch (const Fault& fault) {
-    if (fault.kind != FaultKind::not_found || path.dataset_id) throw;
-  }
-  co_await parts_->context.catalog.catch_up();
-  co_return co_await transfer_bytes(path);
 }
 
 Async<void> DataService::save_block(BlockPath path, std::string upload, Permit permit) {
@@ -408,9 +402,10 @@ Async<void> DataService::derive(BlockPath path, const wire::Formula& formula, Pe
   co_await parts_->read_summaries_if_complete(target.key());
 }
 
-Async<std::vector<BlockHolder>> DataService::block_holders(BlockPath path) {
-  const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
-  co_return co_await live_holders(parts_->context, dataset, path.timestep, path.block);
+Async<Listing<std::vector<BlockHolder>>> DataService::block_holders(BlockPath path) {
+  const Listing<DatasetPtr> found = co_await parts_->fresh_dataset(path);
+  std::vector<BlockHolder> holders = co_await live_holders(parts_->context, found.value, path.timestep, path.block);
+  co_return Listing<std::vector<BlockHolder>>{std::move(holders), found.freshness};
 }
 
 Async<std::string> DataService::plan_ingest(std::string body, Permit permit) {
@@ -437,7 +432,12 @@ Async<std::string> DataService::commit_ingest(std::string body, Permit permit) {
 Async<Permit> DataService::authenticate(std::string token, CallKind kind) {
   return parts_->tokens.authenticate(std::move(token), kind);
 }
-Async<std::vector<User>> DataService::users() { return parts_->tokens.users(); }
+
+Async<Listing<std::vector<User>>> DataService::users() {
+  const Freshness freshness = co_await parts_->context.catalog.try_catch_up();
+  co_await parts_->lease.require();
+  co_return Listing<std::vector<User>>{parts_->tokens.users(), freshness};
+}
 
 Async<std::string> DataService::create_token(User user, Permit permit) {
   return parts_->tokens.create(std::move(user), std::move(permit));

@@ -39,6 +39,13 @@ struct BlockPath {
   std::optional<DatasetId> dataset_id;  // If set, no other dataset of that name will do.
 };
 
+// What may lack the latest changes, if the catalog could not be asked. Whoever passes it on must say so.
+template <class Value>
+struct Listing {
+  Value value;
+  Freshness freshness;
+};
+
 struct SavedBlocks {
   std::vector<BlockId> saved;
   std::vector<BlockId> lacking_copies;  // Of those, if asked for.
@@ -72,20 +79,20 @@ class DataService {
   Async<DatasetState> create_dataset(Dataset description, Permit permit);
   // Also gives the number of the first of the timesteps.
   Async<std::pair<DatasetState, uint32_t>> append(std::string name, AppendRequest request, Permit permit);
+  // Never from memory.
   Async<DatasetState> dataset(BlockPath path);
-  Async<std::vector<DatasetState>> datasets();
+  Async<Listing<DatasetState>> describe(BlockPath path);
+  Async<Listing<std::vector<DatasetState>>> datasets();
   Async<void> delete_dataset(std::string name, Permit permit);
 
-  Async<SavedBlocks> saved_blocks(BlockPath path, bool check_copies);
+  Async<Listing<SavedBlocks>> saved_blocks(BlockPath path, bool check_copies);
 
   // How long the body of this block's upload must be. Ties the path to the dataset that has its name now.
   Async<size_t> transfer_bytes(BlockPath& path);
-  // The same, but only a working catalog can deny the name, since it may be in use again.
-  Async<size_t> expected_upload_bytes(BlockPath& path);
   Async<void> save_block(BlockPath path, std::string upload, Permit permit);
   // After transfer_bytes(), which has caught up with the catalog.
   Async<std::string> read_block(BlockPath path);
-  Async<std::vector<BlockHolder>> block_holders(BlockPath path);
+  Async<Listing<std::vector<BlockHolder>>> block_holders(BlockPath path);
 
   // Also ties the path to the dataset that has its name now.
   Async<Geometry> geometry(BlockPath& path);
@@ -103,7 +110,7 @@ class DataService {
   // Returns the token, which is not kept. A user has one token, so a name in use is a conflict.
   Async<std::string> create_token(User user, Permit permit);
   Async<void> revoke_token(std::string user, Permit permit);
-  Async<std::vector<User>> users();
+  Async<Listing<std::vector<User>>> users();
 
   // Throws if the token has been revoked, or if this gateway might not know of that. Never asks the catalog.
   Async<void> confirm(Permit permit) const;

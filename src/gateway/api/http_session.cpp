@@ -15,6 +15,7 @@
 
 #include "common/base/huge_pages.h"
 #include "common/http/call_reader.h"
+#include "common/http/from_memory.h"
 #include "common/http/headers.h"
 #include "common/http/link_headers.h"
 #include "gateway/access/lease.h"
@@ -212,6 +213,7 @@ class Exchange {
     if (answer.content_type.starts_with("text/html")) {
       response.set("Content-Security-Policy", content_security_policy(api_.data.gateways()));
     }
+    if (answer.freshness == Freshness::from_memory) response.set(kFromMemoryHeader, "true");
     if (answer.status == 401) response.set(field::www_authenticate, "Bearer");
     if (answer.status == 429) response.set(field::retry_after, "1");
     if (from_gateway_page_) {
@@ -219,6 +221,8 @@ class Exchange {
       response.set(field::access_control_allow_methods, "GET, POST, PUT, DELETE");
       response.set(field::access_control_allow_headers,
                    fmt::format("Authorization, Content-Type, {}, {}", kLinkMbitHeader, kLinkRoundTripHeader));
+      if (answer.freshness == Freshness::from_memory)
+        response.set(field::access_control_expose_headers, kFromMemoryHeader);
       response.set(field::access_control_max_age, "600");
     }
     response.keep_alive(keep_alive);

@@ -33,6 +33,16 @@ Async<Answer> answer_with(Call& call, Value value) {
   co_return co_await call.off_loop(write);
 }
 
+template <class Value, class Write>
+Async<Answer> answer_with(Call& call, Listing<Value> listing, Write as_json) {
+  const auto write = [&] { return json_answer(as_json(listing.value)); };
+  Answer answer = co_await call.off_loop(write);
+  answer.freshness = listing.freshness;
+  co_return answer;
+}
+
+constexpr auto kAsItIs = [](const auto& value) { return Json(value); };
+
 // Also of a timestep, or a dataset.
 BlockPath block_path(const Call& call) {
   BlockPath path{call.names[0]};
@@ -113,13 +123,12 @@ Async<Answer> get_user(Call& call) { co_return json_answer(call.user()); }
 Async<Answer> get_status(Call& call) { co_return co_await answer_with(call, co_await call.api.data.status()); }
 
 Async<Answer> get_datasets(Call& call) {
-  const std::vector<DatasetState> datasets = co_await call.api.data.datasets();
-  const auto write = [&] {
+  const auto write = [](const std::vector<DatasetState>& datasets) {
     Json list = Json::array();
     for (const DatasetState& dataset : datasets) list.push_back(to_json(dataset));
-    return json_answer(list);
+    return list;
   };
-  co_return co_await call.off_loop(write);
+  co_return co_await answer_with(call, co_await call.api.data.datasets(), write);
 }
 
 Async<Answer> describe(Call& call, DatasetState dataset) {
@@ -129,7 +138,8 @@ Async<Answer> describe(Call& call, DatasetState dataset) {
 
 Async<Answer> get_dataset(Call& call) {
   const BlockPath path = block_path(call);
-  co_return co_await describe(call, co_await call.api.data.dataset(path));
+  const auto write = [](const DatasetState& dataset) { return to_json(dataset); };
+  co_return co_await answer_with(call, co_await call.api.data.describe(path), write);
 }
 
 Async<Answer> put_dataset(Call& call) {
@@ -182,18 +192,17 @@ Async<Answer> get_block(Call& call) {
 Async<Answer> get_timestep(Call& call) {
   const BlockPath path = block_path(call);
   const bool check_copies = call.query_json().contains("check_copies");
-  const SavedBlocks blocks = co_await call.api.data.saved_blocks(path, check_copies);
-  const auto write = [&] {
+  const auto write = [check_copies](const SavedBlocks& blocks) {
     Json json = {{"saved", blocks.saved}};
     if (check_copies) json["lacking_copies"] = blocks.lacking_copies;
-    return json_answer(json);
+    return json;
   };
-  co_return co_await call.off_loop(write);
+  co_return co_await answer_with(call, co_await call.api.data.saved_blocks(path, check_copies), write);
 }
 
 Async<Answer> get_block_holders(Call& call) {
   const BlockPath path = block_path(call);
-  co_return json_answer(co_await call.api.data.block_holders(path));
+  co_return co_await answer_with(call, co_await call.api.data.block_holders(path), kAsItIs);
 }
 
 Async<Answer> plan_ingest(Call& call) {
@@ -204,7 +213,7 @@ Async<Answer> commit_ingest(Call& call) {
   co_return binary_answer(co_await call.api.data.commit_ingest(std::move(call.body), call.permit));
 }
 
-Async<Answer> get_tokens(Call& call) { co_return co_await answer_with(call, co_await call.api.data.users()); }
+Async<Answer> get_tokens(Call& call) { co_return co_await answer_with(call, co_await call.api.data.users(), kAsItIs); }
 
 Async<Answer> post_token(Call& call) {
   const auto parse = [&] {
@@ -355,7 +364,7 @@ Async<size_t> admit_body(const Route& route, Call& call, std::optional<uint64_t>
   call.upload = block_path(call);
   // Whoever has given up on it may have meant an earlier dataset of that name.
   if (!call.upload.dataset_id) call.permit.narrow({.is_given_up = hang_up_of(call.caller)});
-  const size_t wanted = co_await call.api.data.expected_upload_bytes(call.upload);
+  const size_t wanted = co_await call.api.data.transfer_bytes(call.upload);
   if (stated_bytes.value_or(wanted) != wanted) {
     throw Fault(FaultKind::bad_input, "bad_block",
                 fmt::format("the body must be {} bytes, not {}: block {} as float32, with a margin of {} voxels",

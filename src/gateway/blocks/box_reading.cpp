@@ -8,6 +8,7 @@
 #include "common/protocol/voxels.pb.h"
 #include "gateway/blocks/bulk_threads.h"
 #include "gateway/blocks/hedged_read.h"
+#include "gateway/blocks/reading.h"
 
 namespace dlvr {
 namespace {
@@ -85,8 +86,8 @@ class BoxReader {
       const auto batch = std::make_shared<const Batch>(std::move(batches[n]));
       if (!co_await try_batch(batch)) co_return;
       // Each holder may lack another of the blocks, or repair may have moved them.
-      co_await context_.catalog.try_catch_up();
-      for (const BlockId block : batch->request.blocks().blocks()) co_await read_alone(block);
+      const Freshness places = co_await context_.catalog.catch_up_unless_down();
+      for (const BlockId block : batch->request.blocks().blocks()) co_await read_alone(block, places);
     };
     co_await for_each_index(batches.size(), kBatchesAtOnce, read_batch);
     co_return std::move(bytes_);
@@ -111,15 +112,12 @@ class BoxReader {
     co_return std::nullopt;
   }
 
-  Async<> read_alone(BlockId block) {
+  Async<> read_alone(BlockId block, Freshness places) {
     const BlockTable table = co_await context_.block_table(dataset_, timestep_);
     require_saved(table, block);
     const auto batch = std::make_shared<Batch>();
     add_block(*batch, table, box_, block);
-    if (const auto problem = co_await try_batch(batch)) {
-      throw Fault(FaultKind::unavailable, "no_live_copy",
-                  fmt::format("block {} has no live copy: {}", block, *problem));
-    }
+    if (const auto problem = co_await try_batch(batch)) throw no_live_copy(block, *problem, places);
   }
 
   void paste(const Batch& batch, const Attachment& cut) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/net/parallel.h"
+#include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "gateway/blocks/bulk_threads.h"
 #include "gateway/blocks/hedged_read.h"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Duration kPatience = std::chrono::milliseconds(300);
 constexpr double kPatientBytesPerSecond = 8e6;
+constexpr Duration kLongestSilence = std::chrono::seconds(5);  // Of a holder that is listed as live.
 
 struct SavedBlock {
   BlockKey key;
@@ -56,7 +58,32 @@ Async<std::string> read_from_any(Context& context, Geometry geometry, SavedBlock
       [&context, geometry, saved](HolderId holder) { return read_from(context, holder, geometry, saved.key); });
 }
 
+// One that has only just fallen silent is asked again, and one that is up but does not answer leaves it unknown.
+Async<bool> has_copy(Roster& roster, HolderId holder, wire::ConfirmBlocks request) {
+  for (const Time give_up = Clock::now() + 2 * kLongestSilence; Clock::now() < give_up;) {
+    try {
+      const auto reply = co_await roster.call<wire::Lacking>(holder, request, Lane::control, give_up - Clock::now());
+      co_return reply.message.blocks().empty();
+    } catch (const Fault& fault) {
+      const Roster::Member* member = roster.find(holder);
+      const bool is_silent = fault.reason == "holder_down" || fault.reason == "timeout";
+      if (!is_silent || !member || !member->link->connection) co_return false;
+      if (member->has_failed_since(Clock::now() - kLongestSilence)) co_return false;
+    }
+    co_await roster.changed().wait(Clock::now() + kPatience);
+  }
+  throw Fault(
+      FaultKind::unavailable, "holder_busy",
+      fmt::format("holder {} is up, but has not said whether it has the block", roster.find(holder)->link->name));
+}
+
 }  // namespace
+
+Fault no_live_copy(BlockId block, const std::string& problem, Freshness places) {
+  const Fault fault(FaultKind::unavailable, "no_live_copy",
+                    fmt::format("block {} has no live copy: {}", block, problem));
+  return places == Freshness::current ? fault : from_memory(fault);
+}
 
 Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
   SavedBlock saved = co_await look_up(context, dataset, timestep, block);
@@ -69,22 +96,20 @@ Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t tim
     }
     // Repair may have moved it meanwhile.
     const Replicas tried = saved.replicas;
-    co_await context.catalog.try_catch_up();
+    const Freshness places = co_await context.catalog.catch_up_unless_down();
     saved = co_await look_up(context, dataset, timestep, block);
-    if (saved.replicas == tried) {
-      throw Fault(FaultKind::unavailable, "no_live_copy", fmt::format("block {} has no live copy: {}", block, problem));
-    }
+    if (saved.replicas == tried) throw no_live_copy(block, problem, places);
   }
 }
 
 Async<std::vector<BlockHolder>> live_holders(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
   const SavedBlock saved = co_await look_up(context, dataset, timestep, block);
-  wire::BlockSet blocks;
-  add_key(blocks, saved.key);
+  wire::ConfirmBlocks request;
+  *request.mutable_geometry() = to_wire(dataset->description.geometry);
+  add_key(*request.mutable_blocks(), saved.key);
   std::array<bool, kCopies> confirmed{};
   const std::function ask = [&](size_t place) -> Async<> {
-    const auto lacking = co_await context.roster.lacking(saved.replicas[place], dataset->description.geometry, blocks);
-    confirmed[place] = lacking.empty();
+    confirmed[place] = co_await has_copy(context.roster, saved.replicas[place], request);
   };
   co_await for_each_index(kCopies, kCopies, ask);
   std::vector<BlockHolder> holders;

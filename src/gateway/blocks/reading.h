@@ -7,6 +7,9 @@
 
 namespace dlvr {
 
+// A block may have moved from the places that are only remembered, so those prove nothing.
+Fault no_live_copy(BlockId block, const std::string& problem, Freshness places);
+
 // The block's own level-0 voxels, checked against its fingerprint. Throws a not_found Fault if it is not saved.
 Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block);
 

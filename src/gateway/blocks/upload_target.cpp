@@ -26,6 +26,7 @@ void UploadTarget::require_standing(const Directory& directory) const {
 
 Async<DatasetPtr> find_same_dataset(Context& context, std::string name, std::optional<DatasetId> id,
                                     uint32_t timestep) {
+  if (id && !context.catalog.directory().find(*id)) co_await context.require_current();
   if (id) require_same(context.catalog.directory(), name, *id);
   co_return co_await context.find_dataset(std::move(name), timestep);
 }

@@ -5,6 +5,7 @@
 #include "catalog/records/ready_marks.h"
 #include "catalog/records/recovering.h"
 #include "catalog/records/scrub.h"
+#include "common/http/from_memory.h"
 #include "common/net/grant.h"
 #include "common/protocol/convert.h"
 #include "gateway/cluster/certificates.h"
@@ -36,7 +37,7 @@ Async<DatasetPtr> Context::find_dataset(std::string name) { return find_dataset(
 Async<DatasetPtr> Context::find_dataset(std::string name, uint32_t timestep) {
   const auto found = catalog.directory().datasets.find(name);
   const bool is_known = found != catalog.directory().datasets.end() && timestep < found->second->description.timesteps;
-  if (!is_known) co_await catalog.catch_up_unless_down();
+  if (!is_known) std::ignore = co_await catalog.catch_up_unless_down();  // denial() sees if it is down.
   co_return known_dataset(name, timestep);
 }
 
@@ -59,8 +60,16 @@ Fault Context::denial(const Fault& absence, const DatasetPtr& dataset) const {
   return catalog.is_up() ? absence : from_memory(absence);
 }
 
+Async<> Context::require_current() {
+  const Freshness freshness = co_await catalog.catch_up_unless_down();
+  if (freshness == Freshness::current) co_return;
+  if (catalog.was_replaced()) throw Etcd::restored();
+  throw Fault(FaultKind::unavailable, kFromMemory,
+              "this gateway does not reach the catalog, so it cannot tell what has been saved lately");
+}
+
 Fault from_memory(const Fault& absence) {
-  return {absence.kind, "from_memory",
+  return {FaultKind::unavailable, kFromMemory,
           fmt::format("{}, as far as this gateway remembers. It does not reach the catalog", absence.what())};
 }
 

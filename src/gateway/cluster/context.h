@@ -26,6 +26,8 @@ struct Context {
   DatasetPtr known_dataset(const std::string& name, uint32_t timestep) const;
   // What to answer in place of `absence`, which says that the replica lacks a dataset, or something of this one.
   Fault denial(const Fault& absence, const DatasetPtr& dataset = nullptr) const;
+  // Before an answer that must lack nothing. Catches up, or throws a Fault like from_memory()'s.
+  Async<> require_current();
   // Loads the timestep first, if need be.
   Async<BlockTable> block_table(DatasetPtr dataset, uint32_t timestep);
 
@@ -58,7 +60,7 @@ struct Context {
   Time grants_expire_;
 };
 
-// The same denial, from a gateway that could not ask the catalog.
+// What a gateway that could not ask the catalog says in place of a denial. Clients then try another.
 Fault from_memory(const Fault& absence);
 
 int64_t unix_ms(Time time);

@@ -261,7 +261,7 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
     return found->second.address() == address && found->second.part_time() == request.message.part_time();
   };
   const std::function plan = [this](const Directory& directory, Txn& txn) { record_joins(directory, txn); };
-  co_await catalog_.try_catch_up();
+  std::ignore = co_await catalog_.try_catch_up();  // A holder that is on record may return without the catalog.
   if (catalog_.was_replaced()) throw Etcd::restored();
   if (!is_recorded() && catalog_.directory().holders.contains(peer.name)) {
     co_await require_no_namesake(*this, catalog_.directory().holders.at(peer.name).id(), request.message.run(),

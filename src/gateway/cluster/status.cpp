@@ -95,20 +95,22 @@ Async<RepairStatus> repair_status(Context& context) {
 }
 
 Async<ClusterStatus> cluster_status(Context& context) {
-  co_await context.catalog.try_catch_up();
+  const Freshness freshness = co_await context.catalog.try_catch_up();
+  const bool is_current = freshness == Freshness::current;
   if (context.catalog.is_up()) co_await context.catalog.load_all();
   const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
   const bool has_all_blocks = context.catalog.replica().unloaded().empty();
   const auto count = [&] { return count_holdings(block_tables); };
   const std::map<HolderId, Holding> holdings = co_await run_on(context.workers, count);
-  const RepairStatus repair = co_await repair_status(context);
+  RepairStatus repair = co_await repair_status(context);
+  repair.current &= is_current;
 
   TimeSlice slice;
   std::map<std::string, int64_t> expiries = certificate_expiries(context);
   co_await slice.yield_if_spent();
 
   const Directory& directory = context.catalog.directory();
-  ClusterStatus status{.catalog_up = context.catalog.is_up(),
+  ClusterStatus status{.catalog_up = is_current && context.catalog.is_up(),
                        .catalog_members = context.members.states(),
                        .catalog_seats = context.members.seats(),
                        .datasets = directory.datasets.size(),

@@ -274,13 +274,14 @@ Async<BlockTable> saved_timestep(Context& context, DatasetPtr dataset, uint32_t 
                                         description.name, table.saved_count(), description.geometry.block_count())},
                            dataset);
     }
-    co_await context.catalog.catch_up_unless_down();
+    std::ignore = co_await context.catalog.catch_up_unless_down();  // denial() sees if it is down.
   }
 }
 
 Async<std::vector<BlockId>> fan_out(Context& context, const FanOut& job) {
   std::vector<BlockId> left = job.blocks;
   std::vector<Fingerprint> contents;
+  Freshness places = Freshness::from_memory;
   for (Time give_up = Time::max();;) {
     std::vector<BlockTable> tables = co_await tables_of(context, job);
     for (size_t field = 0; field < tables.size(); ++field) {
@@ -292,11 +293,14 @@ Async<std::vector<BlockId>> fan_out(Context& context, const FanOut& job) {
     Round round(context, job, std::move(tables));
     left = co_await round.run(left);
     if (left.size() < before || give_up == Time::max()) give_up = Clock::now() + job.patience;
-    if (left.empty() || Clock::now() > give_up) co_return left;
+    if (left.empty() || (Clock::now() > give_up && places == Freshness::current)) co_return left;
     // Holders may come back, and repair may have moved the blocks.
     co_await job.tick(job.blocks.size() - left.size());
     co_await sleep_for(kRetryPause);
-    co_await context.catalog.try_catch_up();
+    places = co_await context.catalog.catch_up_unless_down();
+    if (places == Freshness::from_memory && Clock::now() > give_up) {
+      throw from_memory({FaultKind::unavailable, "no_live_copy", "some blocks have no live copy"});
+    }
   }
 }
 

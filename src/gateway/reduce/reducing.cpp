@@ -102,7 +102,7 @@ class Reducer {
   Async<> find_data() {
     timesteps_ = request_.timesteps;
     const uint32_t last = timesteps_.empty() ? 0 : std::ranges::max(timesteps_);
-    if (request_.dataset_id || (timesteps_.empty() && request_.is_series)) co_await context_.catalog.try_catch_up();
+    if (timesteps_.empty() && request_.is_series) co_await context_.require_current();
     for (const std::string& name : request_.inputs.hyphenated) {
       if (!context_.catalog.directory().datasets.contains(name)) continue;
       throw Fault(FaultKind::bad_input, "bad_request",

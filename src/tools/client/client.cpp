@@ -18,9 +18,9 @@ constexpr Duration kLongestWait = std::chrono::seconds(60);
 constexpr Duration kWaitUnderDeadline = milliseconds(120);  // A refusal is due within 200 ms.
 constexpr Duration kFirstPause = milliseconds(20), kLongestPause = milliseconds(500);
 
-bool is_gateway_full(const HttpAnswer& answer) {
-  const Json refusal = Json::parse(answer.body, nullptr, false);
-  return refusal.is_object() && refusal.value("reason", "") == "gateway_full";
+void add_listed(const HttpAnswer& answer, Access& access) {
+  const Json listed = Json::parse(answer.body, nullptr, false);
+  if (listed.is_array()) add_gateways(access, listed.get<std::vector<std::string>>());
 }
 
 }  // namespace
@@ -46,23 +46,32 @@ HttpAnswer Client::with_backoff(Duration longest_wait, const std::function<HttpA
   for (Duration pause = kFirstPause;; pause = std::min(pause * 3 / 2, kLongestPause)) {
     HttpAnswer answer = ask();
     if (answer.status != static_cast<int>(FaultKind::over_limit) || Clock::now() + pause > until) return answer;
-    if (is_gateway_full(answer)) current_ = (current_ + 1) % access_.gateways.size();
+    if (reason_of(answer) == "gateway_full") current_ = (current_ + 1) % access_.gateways.size();
     std::this_thread::sleep_for(pause);
   }
 }
 
 HttpAnswer Client::first_answer(const HttpCall& call, Duration timeout) {
-  for (size_t tries = 1;; ++tries) {
+  std::optional<HttpAnswer> last_resort;
+  for (size_t tries = 1; tries <= access_.gateways.size(); ++tries) {
     std::optional<FailoverWatch> watch;
-    if (tries < access_.gateways.size()) watch.emplace(access_, current_);
+    if (tries < access_.gateways.size() || last_resort) watch.emplace(access_, current_);
     const std::stop_token relieved = watch ? watch->token() : std::stop_token();
     try {
-      return connection(current_).call(call, Clock::now() + timeout, relieved);
+      HttpAnswer answer = connection(current_).call(call, Clock::now() + timeout, relieved);
+      if (!answer.lacks_catalog) return answer;
+      if (!last_resort || answer.status == 200) last_resort = std::move(answer);
+      add_listed(connection(current_).call({"GET", "/v1/gateways"}, Clock::now() + kLongestPatience), access_);
+      current_ = (current_ + 1) % access_.gateways.size();
     } catch (const Fault& fault) {
       current_ = watch && relieved.stop_requested() ? watch->gateway() : (current_ + 1) % access_.gateways.size();
-      if (fault.kind != FaultKind::unavailable || tries == access_.gateways.size()) throw;
+      if (fault.kind != FaultKind::unavailable || (tries == access_.gateways.size() && !last_resort)) throw;
     }
   }
+  if (last_resort->status == 200 && !std::exchange(has_warned_, true)) {
+    fmt::print(stderr, "warning: no gateway reaches the catalog, so this may lack the latest changes\n");
+  }
+  return std::move(*last_resort);
 }
 
 Json Client::call_json(const std::string& method, const std::string& path, const Json& body, Duration timeout) {
@@ -73,8 +82,7 @@ Json Client::call_json(const std::string& method, const std::string& path, const
 
 Access Client::learn_gateways() {
   try {
-    const Json listed = Json::parse(call({"GET", "/v1/gateways"}, kLongestPatience).body, nullptr, false);
-    if (listed.is_array()) add_gateways(access_, listed.get<std::vector<std::string>>());
+    add_listed(call({"GET", "/v1/gateways"}, kLongestPatience), access_);
   } catch (const Fault& fault) {
     if (fault.kind != FaultKind::unavailable) throw;
   }

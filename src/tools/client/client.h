@@ -19,6 +19,7 @@ class Client {
 
   // Tries each gateway in turn, for up to `timeout` each, until one answers, so the call must be safe to repeat. One
   // that is stalled is left within seconds. Waits out the limits on a user, and returns any other refusal as it came.
+  // What a gateway says without the catalog counts only if no other has it.
   // Throws an unavailable Fault, "no_answer", if no gateway answers.
   HttpAnswer call(const HttpCall& call, Duration timeout = kUsualTimeout);
 
@@ -46,6 +47,7 @@ class Client {
   std::vector<std::unique_ptr<GatewayConnection>> connections_;  // By gateway, and null until needed.
   size_t current_;
   LinkGauge gauge_;
+  bool has_warned_ = false;
 };
 
 }  // namespace dlvr

@@ -7,6 +7,7 @@
 #include <boost/beast/http.hpp>
 #include <fmt/core.h>
 
+#include "common/http/from_memory.h"
 #include "common/http/link_headers.h"
 #include "common/protocol/json.h"
 #include "tools/client/line.h"
@@ -19,6 +20,11 @@ namespace http = boost::beast::http;
 constexpr uint64_t kMaxAnswerBytes = uint64_t{1} << 30;
 constexpr int kTlsRoundTrips = 2;
 constexpr Duration kLongestSilenceBetweenLines = std::chrono::seconds(120);
+
+std::string reason_of(const HttpAnswer& answer) {
+  const Json refusal = Json::parse(answer.body, nullptr, false);
+  return refusal.is_object() ? refusal.value("reason", "") : "";
+}
 
 std::string body_or_throw(HttpAnswer answer) {
   if (answer.status / 100 == 2) return std::move(answer.body);
@@ -63,6 +69,8 @@ struct GatewayConnection::State {
     reusable = !write_error && parser.keep_alive();
     answer = {static_cast<int>(parser.get().result_int()), std::move(parser.get().body()), begun - sent,
               Clock::now() - begun};
+    answer.lacks_catalog = parser.get().count(kFromMemoryHeader) > 0 ||
+                           (answer.status == 503 && is_for_want_of_catalog(reason_of(answer)));
   }
 
   asio::awaitable<void> read_lines(boost::beast::flat_buffer& buffer, http::response_parser<http::string_body>& parser,
@@ -102,7 +110,7 @@ struct GatewayConnection::State {
     }
     HttpAnswer answer;
     line->run(exchange(call, connect, answer), deadline(connect));
-    if (answer.status >= 502 && answer.status <= 504 && !is_refusal(answer.body)) {
+    if (answer.status >= 502 && answer.status <= 504 && reason_of(answer).empty()) {
       throw Fault(FaultKind::unavailable, "no_answer",
                   fmt::format("no answer from {}: a proxy gave the status {}", url.authority, answer.status));
     }
@@ -121,8 +129,6 @@ struct GatewayConnection::State {
     }
     return call_once(call, open_by, deadline, stop);
   }
-
-  static bool is_refusal(const std::string& body) { return Json::parse(body, nullptr, false).contains("reason"); }
 
   Access access;
   Url url;

@@ -33,6 +33,7 @@ struct HttpAnswer {
   int status = 0;
   std::string body;
   Duration header_time{}, body_time{};  // From sending the call to the header, and from there to the last byte.
+  bool lacks_catalog = false;           // It is from the gateway's memory, or is a refusal for want of the catalog.
 };
 
 // How long to wait for a gateway that may be far away.
@@ -40,6 +41,9 @@ struct Patience {
   Duration opening{};  // For TCP's connection, which shows the round trip.
   Duration answer{};   // Beyond the round trips.
 };
+
+// Empty unless it is a gateway's refusal.
+std::string reason_of(const HttpAnswer& answer);
 
 // Returns the body of a 2xx, and throws the Fault that any other answer describes.
 std::string body_or_throw(HttpAnswer answer);

@@ -42,8 +42,10 @@ std::optional<HttpAnswer> FrameRace::run(Json request, size_t& gateway) {
   const Time began = Clock::now();
   const auto is_decided = [&] { return answer_ || bad_input_; };
   const auto is_hopeless = [&] {
-    return entrants_.size() == access_.gateways.size() &&
-           std::ranges::all_of(entrants_, [](const auto& entry) { return entry.second.is_badly_set_up; });
+    const auto is_out = [&](const auto& entry) {
+      return last_resort_ ? !entry.second.is_awaited : entry.second.is_badly_set_up;
+    };
+    return entrants_.size() == access_.gateways.size() && std::ranges::all_of(entrants_, is_out);
   };
   for (std::optional<size_t> next = gateway;; next = choose_next()) {
     if (next) {
@@ -62,7 +64,8 @@ std::optional<HttpAnswer> FrameRace::run(Json request, size_t& gateway) {
   changed_.wait_until(lock, std::min(deadline_, Clock::now() + kLongestWaitOfRefusal),
                       [&] { return !answer_ || !is_for_want_of_room(*answer_) || !is_any_awaited(); });
   if (!answer_ && bad_input_) std::rethrow_exception(bad_input_);
-  if (is_hopeless()) throw Fault(FaultKind::unavailable, kBadSetup, last_failure_);
+  if (!answer_ && last_resort_) return std::exchange(last_resort_, std::nullopt);
+  if (!answer_ && is_hopeless()) throw Fault(FaultKind::unavailable, kBadSetup, last_failure_);
   gateway = answer_ ? answered_by_ : (gateway + 1) % access_.gateways.size();
   return std::exchange(answer_, std::nullopt);
 }
@@ -119,6 +122,10 @@ void FrameRace::ask(GatewayConnection& connection, Entrant& entrant, const Json&
         connection.call({.method = "POST", .path = "/v1/frames", .link = link_, .late_body = body}, deadline_, stop);
     note([&] {
       entrant.is_awaited = false;
+      if (answer.lacks_catalog) {
+        last_resort_ = std::move(answer);
+        return;
+      }
       if (answer_ && (!is_for_want_of_room(*answer_) || is_for_want_of_room(answer))) return;
       answer_ = std::move(answer);
       answered_by_ = entrant.gateway;

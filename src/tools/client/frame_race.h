@@ -50,6 +50,7 @@ class FrameRace {
   std::mutex mutex_;  // Guards all below.
   std::condition_variable changed_;
   std::optional<HttpAnswer> answer_;
+  std::optional<HttpAnswer> last_resort_;  // The refusal of a gateway without the catalog.
   size_t answered_by_ = 0;
   std::exception_ptr bad_input_;
   std::string last_failure_ = "no answer came";
