@@ -34,10 +34,12 @@ Async<Audit> list_mismatches(Context& context, HolderId holder, const Digests& r
     const DatasetId dataset = digest.of().dataset();
     if (!directory.find(dataset) && !directory.deleted.contains(dataset)) audit.of_unknown_datasets += digest.count();
   }
+  for (const auto& [dataset, bytes] : totals.dataset_bytes()) {
+    if (directory.deleted.contains(dataset)) audit.deleted.insert(dataset);
+  }
   for (const auto& [key, difference] : differences) {
     if (difference == 0) continue;
     // A dataset that the catalog has never heard of is left alone: the catalog may be the one that is out of date.
-    if (directory.deleted.contains(key.dataset)) audit.deleted.insert(key.dataset);
     if (!directory.find(key.dataset)) continue;
     audit.listed[key];
     if (held.contains(key)) *request.add_list() = to_wire(key);

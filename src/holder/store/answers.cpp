@@ -126,6 +126,8 @@ wire::Inventory take_inventory(const Store& store, const wire::TakeInventory& re
   inventory.set_block_bytes(usage.block_bytes);
   inventory.set_region_bytes(usage.region_bytes);
   inventory.mutable_dataset_bytes()->insert(usage.dataset_bytes.begin(), usage.dataset_bytes.end());
+  // They count for no bytes, but must go when their dataset is deleted.
+  for (const DatasetId dataset : store.datasets_with_damage()) inventory.mutable_dataset_bytes()->insert({dataset, 0});
 
   std::map<TimestepKey, wire::BlockSet*> lists;
   for (const wire::TimestepKey& of : request.list()) {

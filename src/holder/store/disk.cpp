@@ -7,6 +7,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <list>
 #include <mutex>
 #include <optional>
@@ -55,7 +56,7 @@ class SystemCalls {
   uint64_t count_ = 0;
 };
 
-class PosixFile final : public File {
+class PosixFile : public File {
  public:
   PosixFile(SystemCalls& calls, int folder, const fs::path& path, int flags)
       : calls_(calls),
@@ -66,8 +67,7 @@ class PosixFile final : public File {
 
   bool read(uint64_t offset, std::span<std::byte> bytes) override {
     for (size_t done = 0; done < bytes.size();) {
-      const ssize_t got =
-          calls_.checked("read", [&] { return ::pread(fd_, &bytes[done], bytes.size() - done, offset + done); });
+      const size_t got = read_some(offset + done, bytes.subspan(done));
       if (got == 0) return false;
       done += got;
     }
@@ -105,16 +105,64 @@ class PosixFile final : public File {
     return found;
   }
 
+ protected:
+  size_t read_some(uint64_t offset, std::span<std::byte> bytes) {
+    return calls_.checked("read", [&] { return ::pread(fd_, bytes.data(), bytes.size(), offset); });
+  }
+
  private:
   SystemCalls& calls_;
   int fd_;
+};
+
+// Direct I/O takes only whole sectors, so this reads through an aligned window.
+class DirectFile final : public PosixFile {
+ public:
+  DirectFile(SystemCalls& calls, int folder, const fs::path& path) : PosixFile(calls, folder, path, O_RDONLY) {
+    // Some file systems, such as eCryptfs, have no direct I/O.
+    if (::fcntl(descriptor(), F_SETFL, O_DIRECT) < 0) ::posix_fadvise(descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+
+  bool read(uint64_t offset, std::span<std::byte> bytes) override {
+    while (!bytes.empty()) {
+      if (!has(offset)) move_window(offset, bytes.size());
+      if (!has(offset)) return false;
+      const size_t count = std::min(bytes.size(), end_ - offset);
+      std::copy_n(&window_->bytes[offset - start_], count, bytes.begin());
+      offset += count;
+      bytes = bytes.subspan(count);
+    }
+    return true;
+  }
+
+ private:
+  static constexpr size_t kLargestSectorBytes = 64 << 10, kWindowBytes = 2 << 20;
+  struct alignas(kLargestSectorBytes) Window {
+    std::array<std::byte, kWindowBytes> bytes;
+  };
+
+  bool has(uint64_t offset) const { return start_ <= offset && offset < end_; }
+
+  void move_window(uint64_t offset, size_t size) {
+    start_ = end_ = offset - offset % kLargestSectorBytes;
+    const size_t sectors = (offset + size - start_ + kLargestSectorBytes - 1) / kLargestSectorBytes;
+    const auto wanted = std::span(window_->bytes).first(std::min(sectors * kLargestSectorBytes, kWindowBytes));
+    end_ += read_some(start_, wanted);
+  }
+
+  const std::unique_ptr<Window> window_ = std::make_unique_for_overwrite<Window>();
+  uint64_t start_ = 0, end_ = 0;
 };
 
 // A folder's name is in its parent, which whoever made the folder may not have synced.
 fs::path create_synced(SystemCalls& calls, const fs::path& dir) {
   if (!fs::exists(dir.parent_path())) create_synced(calls, dir.parent_path());
   fs::create_directory(dir);
-  PosixFile(calls, AT_FDCWD, dir / "..", O_RDONLY | O_DIRECTORY).sync();
+  try {
+    PosixFile(calls, AT_FDCWD, dir / "..", O_RDONLY | O_DIRECTORY).sync();
+  } catch (const std::system_error& error) {
+    if (!is_unwritable(error)) throw;
+  }
   return dir;
 }
 
@@ -131,6 +179,7 @@ class PosixDisk final : public Disk {
   }
 
   std::unique_ptr<File> open(const std::string& name, OpenMode mode) override {
+    if (mode == OpenMode::read_direct) return std::make_unique<DirectFile>(calls_, folder_.descriptor(), name);
     const int creation = mode == OpenMode::create ? O_CREAT | O_TRUNC : 0;
     auto file = std::make_unique<PosixFile>(calls_, folder_.descriptor(), name,
                                             mode == OpenMode::read ? O_RDONLY : O_RDWR | creation);

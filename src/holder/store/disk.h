@@ -30,7 +30,8 @@ class File {
   virtual void sync() = 0;
 };
 
-enum class OpenMode { read, update, create };
+// `read_direct` reads the device itself, past the kernel's page cache.
+enum class OpenMode { read, read_direct, update, create };
 
 // What the path that a folder was opened by leads to now.
 enum class PathState {
@@ -68,6 +69,13 @@ inline bool is_shortage(const std::system_error& error) {
 inline bool is_media_error(const std::system_error& error) {
   const int code = error.code().value();
   return code == EIO || code == EBADMSG || code == EUCLEAN;
+}
+
+// Whether the disk is full or read-only, and so can still be read. One that has turned itself read-only refuses syncs
+// too.
+inline bool is_unwritable(const std::system_error& error) {
+  const int code = error.code().value();
+  return code == ENOSPC || code == EDQUOT || code == EROFS;
 }
 
 // Runs a read, and runs it again if it throws or gives false: a cable or a controller can fail once.

@@ -23,6 +23,7 @@ class FaultyDisk final : public Disk {
   struct Inode {
     Bytes seen, durable;
     std::set<size_t> dirty_sectors;
+    bool is_damaged_on_device = false;  // Direct reads give a wrong last byte, and the page cache the right one.
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
 
@@ -60,7 +61,7 @@ class FaultyDisk final : public Disk {
       names[name] = std::make_shared<Inode>();
     }
     if (!names.contains(name)) throw std::system_error(ENOENT, std::generic_category());
-    return std::make_unique<Handle>(*this, names[name]);
+    return std::make_unique<Handle>(*this, names[name], mode);
   }
 
   std::vector<std::string> list() override {
@@ -91,11 +92,14 @@ class FaultyDisk final : public Disk {
  private:
   class Handle final : public File {
    public:
-    Handle(FaultyDisk& disk, std::shared_ptr<Inode> inode) : disk_(disk), inode_(std::move(inode)) {}
+    Handle(FaultyDisk& disk, std::shared_ptr<Inode> inode, OpenMode mode)
+        : disk_(disk), inode_(std::move(inode)), mode_(mode) {}
 
     bool read(uint64_t offset, std::span<std::byte> bytes) override {
       if (offset + bytes.size() > inode_->seen.size()) return false;
       std::copy_n(inode_->seen.begin() + offset, bytes.size(), bytes.begin());
+      if (inode_->is_damaged_on_device && mode_ == OpenMode::read_direct && !bytes.empty())
+        bytes.back() = ~bytes.back();
       if (disk_.bad_reads_ == 0 || bytes.empty()) return true;
       --disk_.bad_reads_;
       if (disk_.read_error_ != 0) throw std::system_error(disk_.read_error_, std::generic_category());
@@ -141,6 +145,7 @@ class FaultyDisk final : public Disk {
 
     FaultyDisk& disk_;
     std::shared_ptr<Inode> inode_;
+    OpenMode mode_;
   };
 
   static void write_back(Inode& inode) {

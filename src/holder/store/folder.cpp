@@ -88,6 +88,18 @@ void write_file(Disk& disk, const std::string& name, std::span<const std::span<c
   });
 }
 
+// Null if its table is damaged.
+std::shared_ptr<Pack> read_pack(const std::string& name, File& file) {
+  std::vector<std::byte> bytes(kPackHeadBytes);
+  const auto size = file.read(0, bytes) ? table_size(bytes) : std::nullopt;
+  if (!size) return nullptr;
+  bytes.resize(*size);
+  auto table = file.read(0, bytes) ? decode_table(bytes) : std::nullopt;
+  if (!table) return nullptr;
+  const auto pack = std::make_shared<Pack>(name, std::move(*table));
+  return file.read(pack->table.flags_offset(), std::as_writable_bytes(std::span(pack->flags))) ? pack : nullptr;
+}
+
 void try_to_remove(Disk& disk, const std::string& name) {
   try {
     disk.remove(name);
@@ -103,6 +115,11 @@ Pack::Pack(std::string name, PackTable from)
   for (const PackItem& item : table.items) offsets.push_back(offsets.back() + table.bytes(item));
 }
 
+bool Pack::is_listed_in(File& file, size_t slot) const {
+  const auto found = read_pack(name, file);
+  return found && encode(found->table) == encode(table) && found->flags[slot] == kListed;
+}
+
 Folder::Folder(std::shared_ptr<Disk> disk) : disk_(std::move(disk)), boot_id_(random_id()) {
   const std::optional<Identity> found = read_identity(*disk_);
   if (found && found->version != kStoreVersion && found->version != kOldestStoreVersion) {
@@ -114,8 +131,7 @@ Folder::Folder(std::shared_ptr<Disk> disk) : disk_(std::move(disk)), boot_id_(ra
   try {
     save_identity();
   } catch (const std::system_error& error) {
-    // A disk that is full or read-only can still be read.
-    if (const int code = error.code().value(); code != ENOSPC && code != EDQUOT && code != EROFS) throw;
+    if (!is_unwritable(error)) throw;
     spdlog::warn("the data folder takes no writes: {}", error.what());
   }
 }
@@ -171,34 +187,28 @@ std::vector<std::shared_ptr<Pack>> Folder::load(uint64_t& damaged) {
     packs.push_back(std::move(pack));
   }
   // A process that was killed may have left names that are visible, but not yet synced.
-  disk_->sync_names();
+  try {
+    disk_->sync_names();
+    names_are_synced_ = true;
+  } catch (const std::system_error& error) {
+    if (!is_unwritable(error)) throw;
+    spdlog::warn("the data folder takes no writes: {}", error.what());
+  }
   return packs;
 }
 
 // One bad sector must not keep the holder from starting.
 std::shared_ptr<Pack> Folder::try_to_load_pack(const std::string& name) const {
   try {
-    return with_second_try([&] { return load_pack(name); });
+    return with_second_try([&] {
+      std::shared_ptr<Pack> pack;
+      readable([&] { return (pack = read_pack(name, *disk_->open(name, OpenMode::read))) != nullptr; });
+      return pack;
+    });
   } catch (const std::system_error& error) {
     if (is_media_error(error)) return nullptr;
     throw;
   }
-}
-
-std::shared_ptr<Pack> Folder::load_pack(const std::string& name) const {
-  std::shared_ptr<Pack> pack;
-  const bool whole = readable([&] {
-    const auto file = disk_->open(name, OpenMode::read);
-    std::vector<std::byte> bytes(kPackHeadBytes);
-    const auto size = file->read(0, bytes) ? table_size(bytes) : std::nullopt;
-    if (!size) return false;
-    bytes.resize(*size);
-    auto table = file->read(0, bytes) ? decode_table(bytes) : std::nullopt;
-    if (!table) return false;
-    pack = std::make_shared<Pack>(name, std::move(*table));
-    return file->read(pack->table.flags_offset(), std::as_writable_bytes(std::span(pack->flags)));
-  });
-  return whole ? pack : nullptr;
 }
 
 std::shared_ptr<Pack> Folder::write(PackTable table, std::span<const LevelBytes> voxels, const Pace& pace) {
@@ -230,20 +240,15 @@ void Folder::write_listing(const std::function<std::vector<std::shared_ptr<Pack>
   packs_not_in_listing_ -= missing;
 }
 
-std::unique_ptr<File> Folder::open(const Pack& pack) const {
+std::unique_ptr<File> Folder::open(const Pack& pack, OpenMode mode) const {
   std::unique_ptr<File> file;
-  readable([&] { return (file = disk_->open(pack.name, OpenMode::read)) != nullptr; });
+  readable([&] { return (file = disk_->open(pack.name, mode)) != nullptr; });
   return file;
-}
-
-bool Folder::is_listed_on_disk(const Pack& pack, size_t slot) const {
-  const auto loaded = load_pack(pack.name);
-  return loaded && encode(loaded->table) == encode(pack.table) && loaded->flags[slot] == Pack::kListed;
 }
 
 void Folder::mark_damaged(Pack& pack, size_t slot) {
   const std::lock_guard lock(release_mutex_);
-  if (pack.flags[slot] != Pack::kListed || !open(pack)) return;
+  if (pack.flags[slot] != Pack::kListed || !open(pack, OpenMode::read)) return;
   pack.flags[slot] = Pack::kDamaged;
   disk_->open(mark_name(pack, slot), OpenMode::create);
   disk_->sync_names();

@@ -25,6 +25,9 @@ struct Pack {
     return offsets[slot + 1] - table.bytes(table.items[slot], level);
   }
 
+  // Whether the file's table and flag would bring the item back at a start.
+  [[nodiscard]] bool is_listed_in(File& file, size_t slot) const;
+
   const std::string name;
   const PackTable table;
   std::vector<uint64_t> offsets;  // Of each item's voxels, and of the file's end.
@@ -47,6 +50,8 @@ class Folder {
 
   // Call once, first. Clears away what a crash left. Packs whose table it cannot read are counted, and left alone.
   std::vector<std::shared_ptr<Pack>> load(uint64_t& damaged);
+  // If not, the disk took no writes then, and a power cut may take some of those packs away.
+  bool names_are_synced() const { return names_are_synced_; }
 
   // The packs that a start would have to open, or a few more.
   uint64_t packs_not_in_listing() const { return packs_not_in_listing_; }
@@ -57,10 +62,7 @@ class Folder {
   std::shared_ptr<Pack> write(PackTable table, std::span<const LevelBytes> voxels, const Pace& pace);
 
   // Null if the file is gone.
-  std::unique_ptr<File> open(const Pack& pack) const;
-
-  // Whether the file's table and flag would bring the item back at a start.
-  [[nodiscard]] bool is_listed_on_disk(const Pack& pack, size_t slot) const;
+  std::unique_ptr<File> open(const Pack& pack, OpenMode mode) const;
 
   // Keeps the item's bytes, but no start will list it.
   void mark_damaged(Pack& pack, size_t slot);
@@ -71,7 +73,6 @@ class Folder {
 
  private:
   void save_identity();
-  std::shared_ptr<Pack> load_pack(const std::string& name) const;
   std::shared_ptr<Pack> try_to_load_pack(const std::string& name) const;
   void punch_out_dropped(const Pack& pack);
 
@@ -81,6 +82,7 @@ class Folder {
   std::atomic<bool> identity_is_saved_ = false;  // In today's version. No pack is written before.
   std::atomic<uint64_t> packs_written_ = 0, packs_not_in_listing_ = 0;
   uint64_t packs_in_listing_ = 0;
+  bool names_are_synced_ = false;
   bool listing_is_stale_ = false;  // It has old flags, so no hole may be punched until it is gone.
   std::mutex identity_mutex_, release_mutex_;
 };

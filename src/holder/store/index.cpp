@@ -76,6 +76,13 @@ std::vector<ItemKey> StoreIndex::items_of(DatasetId dataset) const {
   return keys;
 }
 
+std::set<DatasetId> StoreIndex::datasets_withheld() const {
+  const std::lock_guard lock(mutex_);
+  std::set<DatasetId> datasets;
+  for (const auto& [key, place] : withheld_) datasets.insert(key.of.dataset);
+  return datasets;
+}
+
 void StoreIndex::count_damaged(uint64_t copies) {
   const std::lock_guard lock(mutex_);
   usage_.damaged_copies += copies;

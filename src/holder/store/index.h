@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -61,6 +62,7 @@ class StoreIndex {
   std::vector<BlockKey> blocks() const;
   std::vector<RegionKey> regions() const;
   std::vector<ItemKey> items_of(DatasetId dataset) const;
+  std::set<DatasetId> datasets_withheld() const;
   std::vector<std::shared_ptr<Pack>> packs_of_several_items() const;
   std::map<std::shared_ptr<Pack>, std::vector<ItemKey>> items_by_pack() const;
   // The listed items that are not tiled, pack by pack.

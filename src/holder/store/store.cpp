@@ -81,6 +81,7 @@ Store::Store(std::shared_ptr<Disk> disk, uint64_t limit_bytes)
     release(index_.admit(pack, now));
   }
   index_.count_damaged(damaged_packs);
+  refuses_writes_ = !folder_.names_are_synced();
 }
 
 std::optional<Geometry> Store::geometry_of(const ItemKey& key) const {
@@ -89,10 +90,11 @@ std::optional<Geometry> Store::geometry_of(const ItemKey& key) const {
 }
 
 uint64_t Store::room_bytes() const {
+  if (!folder_.names_are_synced()) return 0;
   try {
     const uint64_t free_bytes = folder_.free_bytes();
     const StoreUsage used = usage();
-    return minus_or_zero(room_given(free_bytes, used), reserved_bytes_) + used.region_bytes;
+    return minus_or_zero(room_given(free_bytes + used.region_bytes, used.block_bytes), reserved_bytes_);
   } catch (const std::system_error&) {
     return 0;
   }
@@ -101,6 +103,7 @@ uint64_t Store::room_bytes() const {
 void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const NewItem> items, Time now,
                 const Pace& pace) {
   if (items.size() > kMaxPackItems) throw Fault(FaultKind::too_large, "too_large", "a batch has too many blocks");
+  if (!folder_.names_are_synced()) throw Fault(FaultKind::unavailable, "disk_failed", "the disk takes no writes");
   PackContents pack{{of, geometry}};
   for (const NewItem& item : items) {
     const ItemKey key(of, item.item);
@@ -190,7 +193,7 @@ void Store::reserve(uint64_t bytes, bool for_region) {
   // In this order, since a write that ends is first counted as used, and then no longer as reserved.
   const uint64_t reserved = reserved_bytes_;
   const StoreUsage used = usage();
-  const uint64_t room = minus_or_zero(room_given(free_bytes, used), reserved),
+  const uint64_t room = minus_or_zero(room_given(free_bytes, used.block_bytes + used.region_bytes), reserved),
                  capacity = room + used.block_bytes + used.region_bytes;
   if (bytes + (for_region ? kShareKeptForBlocks * capacity : 0) > room) throw disk_full();
   reserved_bytes_ += bytes;
@@ -211,9 +214,8 @@ void Store::release(std::span<const Place> places) {
   }
 }
 
-uint64_t Store::room_given(uint64_t free_bytes, const StoreUsage& usage) const {
-  const uint64_t under_limit = minus_or_zero(limit_bytes_, usage.block_bytes + usage.region_bytes);
-  return std::min(under_limit, minus_or_zero(free_bytes, kSpareBytes));
+uint64_t Store::room_given(uint64_t free_bytes, uint64_t kept_bytes) const {
+  return std::min(minus_or_zero(limit_bytes_, kept_bytes), minus_or_zero(free_bytes, kSpareBytes));
 }
 
 }  // namespace dlvr

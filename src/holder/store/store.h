@@ -46,6 +46,7 @@ class Store {
   bool has(const ItemKey& key) const { return index_.find(key).has_value(); }
   std::vector<BlockKey> blocks() const { return index_.blocks(); }
   std::vector<RegionKey> regions() const { return index_.regions(); }
+  std::set<DatasetId> datasets_with_damage() const { return index_.datasets_withheld(); }
   std::optional<Geometry> geometry_of(const ItemKey& key) const;  // Its shape and block edge alone.
   StoreUsage usage() const { return index_.usage(); }
   uint64_t store_id() const { return folder_.store_id(); }
@@ -85,7 +86,7 @@ class Store {
   uint64_t bytes_of(const ItemKey& key, Level finest, Level coarsest) const;
   uint64_t bytes_read() const { return bytes_read_; }  // Since the start.
 
-  // Reads every level, and the pack's table. False if the item is absent or damaged.
+  // Reads every level and the pack's table from the device. False if the item is absent or damaged.
   // An item for which the disk has failed this three times in a row is not listed until the next start.
   bool verify(const ItemKey& key, const Pace& pace);
   // Those for which the disk has failed a read, and that have not been verified since.
@@ -121,7 +122,8 @@ class Store {
 
   Place place_of(const ItemKey& key, Level level) const;
   // `read` gives false for damage. If it does so twice, the copy is no longer listed. Throws as read() does.
-  void read_copy(const ItemKey& key, Level level, const std::function<bool(const Place&, File&)>& read);
+  void read_copy(const ItemKey& key, Level level, const std::function<bool(const Place&, File&)>& read,
+                 OpenMode mode = OpenMode::read);
   bool read_bytes(const Place& place, File& file, Level level, uint64_t start, std::span<std::byte> bytes);
   bool read_floats(const Place& place, File& file, Level level, std::span<float> values);
   bool read_coded(const Place& place, File& file, Level level, std::string& bytes);
@@ -132,7 +134,8 @@ class Store {
   void discard(const ItemKey& key, const Place& place);
   void evict_regions_for(uint64_t bytes);
   void reserve(uint64_t bytes, bool for_region);
-  uint64_t room_given(uint64_t free_bytes, const StoreUsage& usage) const;
+  // If `kept_bytes` stay, and the disk has `free_bytes` beside them.
+  uint64_t room_given(uint64_t free_bytes, uint64_t kept_bytes) const;
   void release(std::span<const Place> places);
 
   Folder folder_;

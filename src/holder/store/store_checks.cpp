@@ -15,7 +15,7 @@ constexpr size_t kFewFiles = 8, kManyFiles = 64;
 
 // False if the file is gone, or has been cut short.
 bool reaches_its_end(const Folder& folder, const Pack& pack) {
-  const std::unique_ptr<File> file = folder.open(pack);
+  const std::unique_ptr<File> file = folder.open(pack, OpenMode::read_direct);
   std::array<std::byte, 1> last{};
   return file && file->read(pack.offsets.back() - last.size(), last);
 }
@@ -28,7 +28,7 @@ void Store::check_twins(const std::shared_ptr<Pack>& pack) {
   const auto reads_back = [&](const Place& place) {
     try {
       return with_second_try([&] {
-        const std::unique_ptr<File> file = folder_.open(*place.pack);
+        const std::unique_ptr<File> file = folder_.open(*place.pack, OpenMode::read_direct);
         return file && is_whole(place, *file);
       });
     } catch (const std::system_error& error) {

@@ -68,10 +68,11 @@ Store::Place Store::place_of(const ItemKey& key, Level level) const {
   return std::move(*place);
 }
 
-void Store::read_copy(const ItemKey& key, Level level, const std::function<bool(const Place&, File&)>& read) {
+void Store::read_copy(const ItemKey& key, Level level, const std::function<bool(const Place&, File&)>& read,
+                      OpenMode mode) {
   for (Place place = place_of(key, level);;) {
     const auto open_and_read = [&] {
-      const std::unique_ptr<File> file = folder_.open(*place.pack);
+      const std::unique_ptr<File> file = folder_.open(*place.pack, mode);
       failed_reads_ += !file;
       return file && read(place, *file);
     };
@@ -258,7 +259,7 @@ uint64_t Store::bytes_of(const ItemKey& key, Level finest, Level coarsest) const
 }
 
 bool Store::is_whole(const Place& place, File& file) {
-  bool whole = folder_.is_listed_on_disk(*place.pack, place.slot);
+  bool whole = place.pack->is_listed_in(file, place.slot);
   for (Level level = place.item().finest; whole && level < kLevels; ++level) {
     std::string bytes;
     std::vector<float> values(place.pack->table.tiled ? 0 : place.box(level).count());
@@ -271,7 +272,7 @@ bool Store::verify(const ItemKey& key, const Pace& pace) {
   const auto check = [&](const Place& place, File& file) { return is_whole(place, file); };
   bool whole = false;
   try {
-    read_copy(key, kCoarsest, check);
+    read_copy(key, kCoarsest, check, OpenMode::read_direct);
     whole = true;
   } catch (const MediaFault&) {
     const std::lock_guard lock(doubting_);

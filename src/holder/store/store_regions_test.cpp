@@ -39,6 +39,15 @@ TEST_F(StoreTest, RegionsMakeWayForBlocksThatThenFit) {
   EXPECT_THAT(store->regions(), IsEmpty());
 }
 
+TEST_F(StoreTest, AStorePastItsLimitHasNoRoomAndKeepsItsRegions) {
+  SampleBatch({7, 8}).put_in(*store);
+  SampleRegion().put_in(*store);
+  restart(store->usage().block_bytes / 2);
+  EXPECT_EQ(store->room_bytes(), 0);
+  EXPECT_THAT([&] { SampleBatch({0}).put_in(*store); }, fails_with("disk_full"));
+  EXPECT_EQ(store->regions().size(), 1);
+}
+
 TEST_F(StoreTest, AWithdrawnRegionIsNotListedButCanBeRead) {
   const SampleRegion region;
   region.put_in(*store);
