@@ -39,6 +39,14 @@ std::shared_ptr<const std::vector<Replicas>> BlockTable::shared_replicas() const
   return {replicas_, &replicas_->whole()};
 }
 
+bool BlockTable::continues(const BlockTable& earlier) const {
+  const auto is_kept = [&](BlockId block) {
+    return is_saved(replicas()[block]) && fingerprints()[block] == earlier.fingerprints()[block];
+  };
+  return std::ranges::includes(std::views::keys(*page_revisions_), std::views::keys(*earlier.page_revisions_)) &&
+         (fingerprints_ == earlier.fingerprints_ || std::ranges::all_of(earlier.saved_blocks(), is_kept));
+}
+
 void BlockTable::merge(uint32_t page_number, const std::string& bytes, Revision revision) {
   if (page_number >= page_count(replicas_->size())) throw damaged_record("a page beyond its timestep");
   const auto known = page_revisions_->find(page_number);

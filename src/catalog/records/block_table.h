@@ -45,6 +45,9 @@ class BlockTable {
   void merge(uint32_t page_number, const std::string& bytes, Revision revision);
   // Lets the next merge of each page replace it, whatever its revision.
   void forget_revisions() { page_revisions_ = std::make_shared<PageRevisions>(); }
+  bool has_merged() const { return !page_revisions_->empty(); }
+  // Whether the pages that were merged since then have every block that `earlier` has as saved, with the same content.
+  bool continues(const BlockTable& earlier) const;
 
  private:
   using PageRevisions = boost::container::flat_map<uint32_t, Revision>;

@@ -29,6 +29,15 @@ constexpr uint64_t kReadsPerLongStretch = 5;  // For each read, etcd 3.4 visits 
 
 Fault catalog_down() { return {FaultKind::unavailable, "catalog_down", "the catalog is not working"}; }
 
+// How far a replica had got before the catalog was asked.
+struct History {
+  explicit History(const Replica& replica) : beacon(replica.beacon()), revision(replica.revision()) {}
+  bool is_contradicted_by(const KeyValue& later) const { return later.revision <= revision && later != beacon; }
+
+  KeyValue beacon;
+  Revision revision;
+};
+
 }  // namespace
 
 Async<> back_off(int attempt, Time deadline) {
@@ -56,27 +65,36 @@ void Catalog::announce() {
   for (const auto& observer : observers_) observer();
 }
 
+Fault Catalog::gone_back() {
+  etcd_.note_restored();
+  request_probe();
+  changed_.notify_all();
+  return Etcd::restored();
+}
+
 Async<> Catalog::read_directory() {
   const std::vector<KeyRange> wanted = {KeyRange::under(keys::kDirectory), {keys::kBeacon}};
   Snapshot snapshot = co_await etcd_.read(wanted);
   std::vector<KeyValue>& records = snapshot.ranges.at(0);
   std::ranges::move(snapshot.ranges.at(1), std::back_inserter(records));
   TimeSlice slice;
-  if (!replica_.is_continued_by(records)) {
-    etcd_.note_restored();
-    throw catalog_down();
-  }
+  if (!replica_.is_continued_by(records)) throw gone_back();
   co_await slice.yield_if_spent();
   replica_.reset(records, snapshot.revision);
   ++resets_;
   must_read_ = false;
+  announced_edition_ = -1;  // Another history may have given another edition the same revision.
   announce();
 }
 
 Async<> Catalog::follow() {
   const KeyRange live = KeyRange::under(keys::kLive);
-  const std::function apply = [this](std::vector<KeyValue> changes) {
+  // A watch begins with the last write that the replica has, which proves that it follows the same history.
+  bool is_proven = false;
+  const std::function apply = [this, &is_proven](std::vector<KeyValue> changes) {
     if (must_read_) return false;
+    if (!changes.empty() && !std::exchange(is_proven, true) && std::ranges::count(changes, replica_.beacon()) == 0)
+      return false;
     const auto is_deletion = [](const KeyValue& change) {
       return change.deleted && change.key.starts_with(keys::kDatasets);
     };
@@ -92,10 +110,12 @@ Async<> Catalog::follow() {
   };
   while (true) {
     try {
+      is_proven = must_read_ || replica_.beacon().revision == 0;
       if (must_read_) co_await read_directory();
       last_progress_ = Clock::now();
       // Not from the next revision: if that is where etcd last compacted, version 3.4 silently skips its deletions.
-      co_await etcd_.watch(live, replica_.revision(), apply);
+      const Revision from = is_proven ? replica_.revision() : replica_.beacon().revision;
+      co_await etcd_.watch(live, from, apply);
       must_read_ = true;
     } catch (const Fault& fault) {
       spdlog::log(fault.reason == "bad_record" ? spdlog::level::err : spdlog::level::debug, "following the catalog: {}",
@@ -113,9 +133,11 @@ Async<> Catalog::probe() {
     try {
       const Time began = Clock::now();
       const BootTime began_since_boot = BootClock::now();
-      const Revision written = co_await etcd_.beacon_revision();
+      const History known(replica_);
+      const KeyValue beacon = co_await etcd_.beacon();
       answers_ = true;
-      co_await reach(std::max<Revision>(written, 1));
+      if (known.is_contradicted_by(beacon)) co_await require_same_history();
+      co_await reach(std::max<Revision>(beacon.revision, 1));
       current_at_ = began;
       current_at_boot_time_ = began_since_boot;
     } catch (const Fault& fault) {
@@ -130,16 +152,27 @@ Async<> Catalog::probe() {
   }
 }
 
+// Reads the catalog again if two members have another history than the replica.
+Async<> Catalog::require_same_history() {
+  const std::vector<KeyRange> wanted = {{keys::kBeacon}};
+  const History known(replica_);
+  Snapshot snapshot = co_await etcd_.read(wanted);
+  snapshot.ranges.at(0).resize(1);
+  if (!known.is_contradicted_by(snapshot.ranges[0][0])) co_return;
+  must_read_ = true;
+  etcd_.restart_watch();
+  for (const Time deadline = Clock::now() + kWriteTimeout; must_read_; co_await changed_.wait(deadline)) {
+    if (etcd_.was_restored()) throw Etcd::restored();
+    if (Clock::now() >= deadline) throw catalog_down();
+  }
+}
+
 // Probes and the watch each rely on one member. This has a second one vouch for its history.
 Async<> Catalog::cross_check() {
-  const std::vector<KeyRange> beacon = {{keys::kBeacon}};
   while (true) {
     co_await sleep_for(kCrossCheckInterval);
     try {
-      const Snapshot snapshot = co_await etcd_.read(beacon);
-      if (snapshot.ranges.at(0).empty() || !replica_.contradicts(snapshot.ranges[0][0])) continue;
-      must_read_ = true;
-      etcd_.restart_watch();
+      co_await require_same_history();
     } catch (const Fault& fault) {
       spdlog::debug("comparing the catalog's members: {}", fault.what());
     }
@@ -152,6 +185,7 @@ Async<> Catalog::reach(Revision revision) {
     const Time now = Clock::now();
     if (std::exchange(reached, replica_.revision()) < replica_.revision()) moved = now;
     moved = std::max(moved, etcd_.watch_heard());
+    if (etcd_.was_restored()) throw Etcd::restored();
     if (now > moved + kWriteTimeout) throw catalog_down();
     // A watch that is bringing a backlog would have to begin it again.
     const bool may_move = !etcd_.watches_answering_member() && now - etcd_.watch_heard() > kWatchSilence;
@@ -235,7 +269,7 @@ Async<> Catalog::load(TimestepKey timestep) {
   const std::function read = [&]() -> Async<> {
     const uint64_t resets = resets_;
     co_await load_pages(KeyRange::under(keys::of(keys::kReplicas, timestep)));
-    if (resets == resets_) replica_.mark_loaded(timestep);
+    if (resets == resets_ && !replica_.mark_loaded(timestep)) throw gone_back();
   };
   while (!replica_.is_loaded(timestep)) co_await loading_.run_or_join(timestep, read);
 }
@@ -244,7 +278,7 @@ Async<> Catalog::load(DatasetId dataset) {
   const std::function read = [&]() -> Async<> {
     const uint64_t resets = resets_;
     co_await load_from({dataset, 0});
-    if (resets == resets_) replica_.mark_loaded(dataset);
+    if (resets == resets_ && !replica_.mark_loaded(dataset)) throw gone_back();
     changed_.notify_all();
   };
   while (!replica_.is_loaded(dataset)) co_await loading_datasets_.run_or_join(dataset, read);

@@ -70,6 +70,8 @@ class Catalog {
   Async<> read_directory();
   Async<> probe();
   Async<> cross_check();
+  Async<> require_same_history();
+  Fault gone_back();
   Async<> load_in_background();
   Async<> load_pages(KeyRange keys);
   uint64_t request_probe();  // Gives its number.

@@ -206,11 +206,13 @@ Async<Snapshot> Etcd::read(std::vector<KeyRange> ranges) {
   }
 }
 
-Async<Revision> Etcd::beacon_revision() {
+Async<KeyValue> Etcd::beacon() {
   const std::vector<KeyRange> beacon = {{keys::kBeacon}};
-  const Opinion opinion = co_await read_from_one(beacon);
-  const std::vector<KeyValue>& found = opinion.snapshot.ranges.at(0);
-  co_return found.empty() ? 0 : found[0].revision;
+  Opinion opinion = co_await read_from_one(beacon);
+  std::vector<KeyValue>& found = opinion.snapshot.ranges.at(0);
+  if (found.empty()) co_return KeyValue();
+  remove_checksum(found[0].value);
+  co_return std::move(found[0]);
 }
 
 Async<std::vector<KeyValue>> Etcd::check_member(std::string address, KeyRange range) {

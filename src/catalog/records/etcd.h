@@ -32,8 +32,8 @@ class Etcd {
   // Sees every write that had been acknowledged when it began, and the mark of any cold start. Two members agree on
   // the answer.
   Async<Snapshot> read(std::vector<KeyRange> ranges);
-  // The revision of keys::kBeacon, likewise, but from one member. 0 if there is none.
-  Async<Revision> beacon_revision();
+  // keys::kBeacon, likewise, but from one member. Empty if there is none.
+  Async<KeyValue> beacon();
 
   // Reads from this member, and has others check its answer. Gives the records with their checksums.
   Async<std::vector<KeyValue>> check_member(std::string address, KeyRange range);
@@ -45,6 +45,7 @@ class Etcd {
   void on_damaged(DamageObserver observer) { observers_.push_back(std::move(observer)); }
   // For a caller that has found out by itself. Makes every read throw "catalog_restored".
   void note_restored() { restored_ = true; }
+  bool was_restored() const { return restored_; }
 
   // Gives the new revision, or nothing if a key had changed. The request may reach several members, and arbitrarily
   // late, so neither "nothing" nor a Fault means that it did not happen. Hence every Txn must compare a key that it

@@ -219,7 +219,10 @@ void Replica::reset(const std::vector<KeyValue>& records, Revision revision) {
   directory_.last_removal = std::max<Revision>(directory_.edition, 1);
   const auto beacon = std::ranges::find(records, keys::kBeacon, &KeyValue::key);
   beacon_ = beacon == records.end() ? KeyValue() : *beacon;
-  for (auto& [key, block_table] : block_tables_) block_table.forget_revisions();
+  for (auto& [key, block_table] : block_tables_) {
+    if (block_table.has_merged()) remembered_.emplace(key, block_table);
+    block_table.forget_revisions();
+  }
   revision_ = revision;
   loaded_early_.clear();
   forget_revoked();
@@ -231,14 +234,42 @@ bool Replica::is_continued_by(const std::vector<KeyValue>& records) const {
   const Directory later = directory_of(records);
   const auto is_holder_kept = [&](const auto& holder) {
     const auto found = later.holders.find(holder.first);
-    return found != later.holders.end() && found->second.id() == holder.second.id();
+    return found != later.holders.end() && found->second.id() == holder.second.id() &&
+           (found->second.revoked() || !holder.second.revoked());
   };
   const auto is_token_known = [&](const auto& user) {
     return later.users.contains(user.first) || later.lost_tokens.contains(user.first);
   };
+  std::map<DatasetId, uint32_t> timesteps;
+  for (const auto& [name, dataset] : later.datasets) timesteps[dataset->id] = dataset->description.timesteps;
+  const auto is_dataset_known = [&](const DatasetPtr& dataset) {
+    return later.deleted.contains(dataset->id) || timesteps[dataset->id] >= dataset->description.timesteps;
+  };
   return later.edition >= directory_.edition && std::ranges::all_of(directory_.holders, is_holder_kept) &&
          std::ranges::includes(later.lost_tokens, directory_.lost_tokens) &&
-         (later.edition == directory_.edition || std::ranges::all_of(directory_.users, is_token_known));
+         std::ranges::all_of(directory_.users, is_token_known) &&
+         std::ranges::includes(later.deleted, directory_.deleted) &&
+         std::ranges::all_of(std::views::values(directory_.datasets), is_dataset_known);
+}
+
+bool Replica::confirm_remembered(const TimestepKey& first, const TimestepKey& last) {
+  const auto begin = remembered_.lower_bound(first), end = remembered_.upper_bound(last);
+  const auto is_continued = [&](const auto& entry) { return block_tables_.at(entry.first).continues(entry.second); };
+  if (!std::all_of(begin, end, is_continued)) return false;
+  remembered_.erase(begin, end);
+  return true;
+}
+
+bool Replica::mark_loaded(DatasetId dataset) {
+  if (!confirm_remembered({dataset, 0}, {dataset, UINT32_MAX})) return false;
+  unloaded_.erase(dataset);
+  return true;
+}
+
+bool Replica::mark_loaded(const TimestepKey& key) {
+  if (!confirm_remembered(key, key)) return false;
+  loaded_early_.insert(key);
+  return true;
 }
 
 // etcd 3.4.23 can skip a slow watcher's events without notice (its issue 17529).
@@ -296,6 +327,7 @@ void Replica::forget_revoked() {
 
 void Replica::forget_deleted() {
   std::erase_if(block_tables_, [&](const auto& entry) { return !directory_.find(entry.first.dataset); });
+  std::erase_if(remembered_, [&](const auto& entry) { return !block_tables_.contains(entry.first); });
   std::erase_if(unloaded_, [&](DatasetId id) { return !directory_.find(id); });
 }
 

@@ -86,10 +86,10 @@ class Replica {
   // Changes in order. Those up to revision() are skipped. Gives false, and applies none, if they leave out a write or
   // come from another history.
   bool follow(const std::vector<KeyValue>& changes);
-  // Whether this reading of the beacon comes from another history than the replica.
-  bool contradicts(const KeyValue& beacon) const { return beacon.revision == beacon_.revision && beacon != beacon_; }
-  // Whether a later reading of the directory is no older, keeps every holder's id and every lost token, and accounts
-  // for every token. One that does not is of another catalog, or of one that has gone back.
+  // Of the last write up to revision().
+  const KeyValue& beacon() const { return beacon_; }
+  // Whether a later reading of the directory is no older, keeps every holder's id, every deletion and every
+  // revocation, and accounts for every dataset and token. One that does not is of a catalog that has gone back.
   bool is_continued_by(const std::vector<KeyValue>& records) const;
   // A page of replicas from any revision.
   void merge_page(const KeyValue& page);
@@ -101,17 +101,20 @@ class Replica {
   bool is_loaded(DatasetId dataset) const { return !unloaded_.contains(dataset); }
   bool is_loaded(const TimestepKey& key) const { return is_loaded(key.dataset) || loaded_early_.contains(key); }
   const std::set<DatasetId>& unloaded() const { return unloaded_; }
-  void mark_loaded(DatasetId dataset) { unloaded_.erase(dataset); }
-  void mark_loaded(const TimestepKey& key) { loaded_early_.insert(key); }
+  // These give false, and mark nothing, if the catalog lacks a block that it had as saved before a reset().
+  [[nodiscard]] bool mark_loaded(DatasetId dataset);
+  [[nodiscard]] bool mark_loaded(const TimestepKey& key);
 
  private:
   bool has_gap(const std::vector<KeyValue>& changes) const;
+  bool confirm_remembered(const TimestepKey& first, const TimestepKey& last);
   void forget_revoked();
   void forget_deleted();
 
   Directory directory_;
   KeyValue beacon_;
   std::map<TimestepKey, BlockTable> block_tables_;
+  std::multimap<TimestepKey, BlockTable> remembered_;  // As they were at each reset(), until they are loaded again.
   std::vector<record::Revocation> revoked_;
   std::set<DatasetId> unloaded_;
   std::set<TimestepKey> loaded_early_;

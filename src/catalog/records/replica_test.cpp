@@ -81,9 +81,7 @@ TEST(Replica, AppliesNothingAfterAWriteThatWasLeftOut) {
 TEST(Replica, NoticesAnotherHistory) {
   Replica replica;
   replica.reset({dataset_record(2), beacon("a", 2, 1)}, 2);
-  EXPECT_FALSE(replica.contradicts(beacon("a", 2, 1)));
-  EXPECT_FALSE(replica.contradicts(beacon("b", 3, 2)));
-  EXPECT_TRUE(replica.contradicts(beacon("z", 2, 1)));
+  EXPECT_EQ(replica.beacon(), beacon("a", 2, 1));
   EXPECT_FALSE(replica.follow({beacon("z", 2, 1), beacon("y", 3, 2)}));
 }
 
@@ -107,8 +105,37 @@ TEST(Replica, IsNotContinuedByACatalogThatHasLostAToken) {
   Replica replica;
   replica.reset({edition(5), {keys::kTokens + "ada", token.SerializeAsString(), 5}}, 5);
   EXPECT_FALSE(replica.is_continued_by({edition(4)}));
+  EXPECT_FALSE(replica.is_continued_by({edition(5)}));
   EXPECT_FALSE(replica.is_continued_by({edition(9)}));
   EXPECT_TRUE(replica.is_continued_by({edition(9), {keys::kLostTokens + "ada", "", 9}}));
+}
+
+TEST(Replica, IsNotContinuedByACatalogThatHasLostADatasetOrADeletion) {
+  const KeyValue deletion{keys::of(keys::kDeleted, kKey.dataset), "", 3};
+  Replica replica;
+  replica.reset({dataset_record(2)}, 2);
+  EXPECT_FALSE(replica.is_continued_by({}));
+  EXPECT_TRUE(replica.is_continued_by({deletion}));
+  replica.reset({deletion}, 3);
+  EXPECT_FALSE(replica.is_continued_by({dataset_record(2)}));
+}
+
+TEST(Replica, IsNotLoadedFromACatalogThatHasLostABlock) {
+  Replica replica;
+  replica.reset({dataset_record(2)}, 2);
+  replica.follow({page_record({3, 4, 5}, 3)});
+  replica.reset({dataset_record(2)}, 50);
+  replica.reset({dataset_record(2)}, 51);
+  EXPECT_FALSE(replica.mark_loaded(kKey));
+  Revision revision = 51;
+  for (const ReplicasPage& page :
+       {ReplicasPage{{1, 0}, {{0, 1, 2}, {}}}, ReplicasPage{{1, 9}, {{0, 1, 2}, {3, 4, 5}}}}) {
+    replica.merge_page({page_record({}, 0).key, page.encode(), ++revision});
+    EXPECT_FALSE(replica.mark_loaded(kKey.dataset));
+  }
+  EXPECT_FALSE(replica.is_loaded(kKey));
+  replica.merge_page(page_record({6, 4, 5}, ++revision));
+  EXPECT_TRUE(replica.mark_loaded(kKey.dataset));
 }
 
 TEST(Replica, VoidsOnlyTheTokensThatAreOlderThanTheMark) {
