@@ -1,0 +1,78 @@
+# Recovery by proof instead of by inference
+
+Up to 0.4.0, recovery inferred what had happened. It counted the holders that knew of a deletion, ordered descriptions by their size, and took a missing note for an event that never was.
+Two rounds of added rules left some thirty ways to lose a block or revive what was gone. Five invariants replace those rules. The last section says what is not built.
+
+## 1. Generations and stamps
+
+A catalog can go back only at a cold start or a restore, and members mark both. Each mark begins a **generation**, named by a random number, since a member knows nothing else.
+
+- A write-off counts only in the generation in which it was given. In a later one it only says that the holder has yet to be listed. A recovery that ends without the holder carries it over.
+- A drain that 0.3.0 ended without a revocation counts as unfinished after a loss.
+- Each dataset has a **stamp**. Every edit raises it, and so does the dataset's first upload in a generation. A holder syncs the stamped description before any copy on it is recorded.
+
+A new stamp is one above the highest known, or the time in milliseconds if that is higher. So the clock matters only against stamps that no holder has told of. A wrong clock can do harm only if the
+catalog has forgotten an edit, all holders that knew of it are given up, and the gateway's clock is still before the time of that edit.
+
+Descriptions merge: the most timesteps, and the highest stamp. A holder takes only a description that is behind its own in neither.
+
+*Not chosen:* a numbered generation in every receipt. It changes a file format, and only tells apart two confirmed contents of one block, which takes an accepted loss. Both are kept already.
+
+## 2. A deletion covers the stamps that it knew
+
+A deletion names the dataset's stamp at that moment, and a gateway signs it. One signed copy is proof. A dataset is deleted just if no description anywhere has a higher stamp.
+That is a merge by maximum, so the order in which holders answer cannot change the outcome.
+
+No decision about all holders destroys a voxel. Each holder's blocks are dropped only if the deletion covers *that holder's* description. If a deletion is repeated while the holders of a later upload are away,
+the dataset comes back with them, and `dlvr recover` says that it was kept. That warning is in the catalog, so any gateway gives it.
+
+Notes of earlier releases have no signature, and a new site voids those that do. Such a note counts if three holders have it, and the others, answering or not, lie in under three groups.
+
+*Not chosen:* deletions that cover everything up to the time at which they were made. They would also hold against an edit that the deleting catalog had forgotten, where now the dataset comes back.
+But a fast clock could then destroy confirmed voxels, and an undone deletion can be repeated.
+
+## 3. Whoever reads must meet whoever wrote
+
+| fact | confirmed once it is on | a recovery hears |
+|---|---|---|
+| a block | copies in three groups | after a loss, every holder; after a cold start, all but two groups |
+| a deletion, a revocation | most holders in service | half of them, before any user is served |
+| a holder's joining | each gateway's disk, and each live holder | the same |
+
+**What a holder lacks proves nothing if its folder has gaps:** it began empty, or a note was damaged, and no sound catalog has filled it in since. Such a holder counts as listed, but as no witness.
+Emptied, revoked and written-off holders together may not span three groups without `--accept-loss`. A note or a copy that gives a read error is tried again, and keeps the recovery going until it is read or its holder is written off.
+
+**The lack of a receipt proves nothing either.** A copy on no record is left out only if copies of it cannot have been in three groups, counting the groups that are unheard or have gaps. Otherwise it is recorded.
+
+| other cure | trouble |
+|---|---|
+| Confirm an upload only once its receipts are synced | A loader that resumes is told "saved" by the record alone, and damage can take a receipt later. |
+| Keep the recovery going for such a copy | A power cut in the middle of a load, with one holder dead, would stop all uploads until an operator came. |
+
+Recording it turns an interrupted upload into a whole block, which its 503 allowed for.
+
+**A folder belongs to the certificate authority under which it last joined.** The catalog lists every authority that its gateways have had. A holder with data under any other tells nothing, is refused, and exits with the cure.
+A random id of the cluster would have to be taken from the holders after a loss, and the first to join would then decide who is foreign.
+
+## 4. Continuity is proven
+
+Each watch begins with the last write that the gateway has, and each probe compares the beacon. Failing either, the gateway reads the catalog again, which must have every dataset, stamp, deletion, revocation and
+saved block that it had. Otherwise the catalog has gone back. On its disk a gateway keeps the revision, the catalogs that it has left behind, and the holders with their revocations.
+
+## 5. One gate
+
+| while | what is refused | where |
+|---|---|---|
+| a loss is known, and too few holders have told of deletions | any call that names an older dataset, and the list of datasets | `Context::known_dataset`, through which every call finds its datasets |
+| a dataset is closed, and may lack timesteps | "all timesteps", and after a loss "the first that is ready" | `Context::require_ready_known` |
+| a dataset is closed | new blocks and edits | the transaction that would record them |
+
+A cold start with no sign of a loss refuses no frame and no read.
+
+## Not built yet
+
+- Old images of the members *and* of a gateway: until the first holder has answered, in some 0.1 s, that gateway answers from summaries of a dataset that was deleted.
+- Holders that joined while all older ones were off are overlooked if every gateway's disk is lost with the catalog. A newcomer would have to wait for an older holder, which refuses uploads that three healthy holders could take.
+- An outvoted member can complete a majority of old images, so that no generation begins: see [recovering.md](recovering.md#what-is-left).
+- A gateway that finds a rollback serves nobody until it is restarted. Retirements of gateways are on no holder.
+- A seeded model test of the decisions in `verdict.h`, `deletion_verdict.h` and `found_blocks.h`, which do no I/O.
