@@ -84,8 +84,8 @@ def test_a_gateway_without_the_catalog_hears_of_recalls_and_serves_the_rest(star
     cluster.catalog[0].pause()
 
     assert delete(cluster, doomed) < 300
-    assert doomed.frame(gateway=1).status == 404
-    assert doomed.get(0, gateway=1).status == 404
+    assert doomed.frame(gateway=1).json()["reason"] == "from_memory"
+    assert doomed.get(0, gateway=1).json()["reason"] == "from_memory"
     cluster.run("token revoke", "ada")
     assert cluster.call("GET", "/v1/datasets", gateway=1, token=ada).status == 401
     assert [entry["name"] for entry in cluster.call("GET", "/v1/datasets", gateway=1, token=bob).json()] == ["kept"]
@@ -115,7 +115,7 @@ def test_requests_that_await_a_gateway_meet_what_it_has_missed(
         user.close()
     assert not any(exchange.frames for exchange in exchanges)
     assert [e.ending.fields["reason"] for e in exchanges if e.ending] == ["from_memory", "bad_token"]
-    assert doomed.frame(gateway=1).status == 404
+    assert doomed.frame(gateway=1).json()["reason"] == "from_memory"
     assert cluster.call("GET", "/v1/user", gateway=1, token=token).status == 401
     assert kept.draws_whole(gateway=1)
 

@@ -249,8 +249,6 @@ def test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow(start_clu
         assert time.monotonic() - began < 0.2
 
 
-# Not strict: a stall of 2 s makes the catalog count as down, and that refusal is in time.
-@pytest.mark.xfail(raises=OSError, reason="each step of a change has a time limit, but the whole has none")
 def test_a_revocation_is_answered_in_twenty_seconds_while_the_catalog_is_slow(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     cluster.run("token create", "ada")

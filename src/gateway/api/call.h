@@ -39,7 +39,7 @@ struct Call {
   Time arrived;
   Permit permit;
   std::vector<std::string> names;  // What stood in the path for each "*" of the route, decoded.
-  std::string_view query;
+  std::string query;
   std::string body;
   BlockPath upload;                                // Of a block's PUT, as of its header.
   std::optional<BlockTraffic::Transfer> transfer;  // Of the block that is the body, or the answer.

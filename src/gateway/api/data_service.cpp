@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "catalog/records/facts_cache.h"
+#include "common/net/result_by.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/frame_json.h"
 #include "gateway/access/appending.h"
@@ -47,18 +48,6 @@ NoTime no_time_for_catalog(FrameLimit frame) {
 FactsCache::Room room_for_summaries(const NodeConfig& config) {
   return {static_cast<size_t>(config.gateway.summaries_mb) << 20, config.data_dir / "summaries-1",
           static_cast<uint64_t>(config.gateway.summaries_disk_mb) << 20};
-}
-
-// Nothing if `work` has not ended by then. It runs on, and so must own what it captures.
-template <class Result>
-Async<std::optional<Result>> result_by(Time deadline, std::function<Async<Result>(size_t)> work) {
-  const Hedging once{1, {}, deadline};
-  try {
-    co_return co_await first_success(once, work);
-  } catch (const Fault& fault) {
-    if (fault.reason != "timeout") throw;
-  }
-  co_return std::nullopt;
 }
 
 }  // namespace

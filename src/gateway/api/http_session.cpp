@@ -128,9 +128,12 @@ class Exchange {
     if (route.body == Body::block) co_await call.require_stated_checksum();
     call.send_line = std::bind_front(&Exchange::send_line, this);
     Answer answer = co_await route.answer(call);
-    // The cluster's own token may have come this far without a lease.
-    if (only_reads_ || route.method == "GET") permit_.require();
-    if (route.body != Body::block) transfer_ = std::move(call.transfer);
+    if (only_reads_ || route.method == "GET") {
+      co_await api_.data.confirm(permit_);
+      transfer_ = std::move(call.transfer);
+      if (route.rights && !transfer_) unread_ = api_.quotas.hold_unread(permit_.token_hash(), answer.body.size());
+      is_data_ = true;
+    }
     if (!transfer_ && !answer.has_own_rate && answer.content_type != "image/png") {
       api_.quotas.count_bytes(permit_.token_hash(), answer.body.size(), Clock::now());
     }
@@ -263,15 +266,15 @@ class Exchange {
       const size_t bytes = co_await asio::async_write(caller_->stream(), some, asio::use_awaitable);
       caller_->close_after(Duration::max());
       rest.consume(bytes);
-      if (transfer) co_await pace(*transfer, bytes);
+      if (transfer) co_await go_on_after(bytes, transfer);
     }
   }
 
-  // No refusal can follow half a line.
-  Async<> pace(BlockTraffic::Transfer& transfer, size_t bytes) {
+  // Between the pieces of any data. No refusal can follow half an answer.
+  Async<> go_on_after(size_t bytes, std::optional<BlockTraffic::Transfer>& transfer) {
     try {
-      permit_.require();
-      co_await transfer.sent(bytes);
+      if (transfer) co_await transfer->sent(bytes);
+      co_await api_.data.confirm(permit_);
     } catch (const Fault&) {
       throw boost::system::system_error(asio::error::connection_aborted);
     }
@@ -291,26 +294,17 @@ class Exchange {
   Async<> write(Answer& answer, bool keep_alive) {
     count_answer(answer.status);
     auto response = response_for(answer, keep_alive);
-    if (transfer_) co_return co_await write_block(response);
-    caller_->begin_send(answer.content_type == "image/png" ? response.body().size() : 0);
-    for (http::response_serializer<http::string_body> serializer(response); !serializer.is_done();) {
-      caller_->close_after(kStallTimeout);
-      co_await http::async_write_some(caller_->stream(), serializer, asio::use_awaitable);
-    }
-    caller_->end_send();
-  }
-
-  // It is paced, and so tells nothing of the client's link. A Fault ends the connection.
-  Async<> write_block(http::response<http::string_body>& response) {
     http::response_serializer<http::string_body> serializer(response);
-    serializer.limit(kReadBytes);
+    // A block is paced, and so tells nothing of the client's link.
+    if (transfer_) serializer.limit(kReadBytes);
+    if (!transfer_) caller_->begin_send(answer.content_type == "image/png" ? response.body().size() : 0);
     while (!serializer.is_done()) {
-      permit_.require();
       caller_->close_after(kStallTimeout);
       const size_t bytes = co_await http::async_write_some(caller_->stream(), serializer, asio::use_awaitable);
       caller_->close_after(Duration::max());
-      co_await transfer_->sent(bytes);
+      if (is_data_) co_await go_on_after(bytes, transfer_);
     }
+    if (!transfer_) caller_->end_send();
   }
 
   ApiContext& api_;
@@ -320,6 +314,8 @@ class Exchange {
   const CallReader::Parser& parser_ = reader_.parser();
   Permit permit_;
   std::optional<BlockTraffic::Transfer> transfer_;  // Of the block that is the answer.
+  Tally unread_;                                    // Of any other.
+  bool is_data_ = false;                            // As against a refusal, or the outcome of a change.
   bool from_gateway_page_ = false, only_reads_ = true, is_in_lines_ = false;
   bool admitted_ = false;  // A connection that is over a limit or has a bad token is not kept.
 };

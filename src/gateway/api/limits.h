@@ -21,6 +21,9 @@ constexpr int kMaxAnonymous = 1024;           // Connections from one address th
 constexpr size_t kMaxBlockBytesHeld = size_t{1} << 30;
 // The same for the blocks that holders are cutting boxes out of.
 constexpr size_t kMaxBlockBytesBeingCut = size_t{8} << 30;
+// Of pictures and other answers that wait for their clients to read them. One user gets at most as much as is left for
+// the others, but always the second, or one answer.
+constexpr size_t kMaxUnreadBytes = size_t{1} << 30, kLeastUserUnreadBytes = 32 << 20;
 // Reductions that run at once. Further ones wait.
 constexpr size_t kMaxReductions = 32, kMaxUserReductions = 4;
 // A longer line of an answer is paced and counted as a block is.

@@ -36,6 +36,19 @@ Tally Quotas::open_stream(const std::string& user) {
   return take_one(user, by_user_[user].streams, kMaxUserStreams, "streams");
 }
 
+Tally Quotas::hold_unread(const std::string& user, size_t bytes) {
+  size_t& own = by_user_[user].unread_bytes;
+  if (own > 0 && own + bytes > kLeastUserUnreadBytes) {
+    size_t all = bytes;
+    for (const auto& [other, use] : by_user_) all += use.unread_bytes;
+    if (all + own + bytes > kMaxUnreadBytes) {
+      throw Fault(FaultKind::over_limit, "too_many_unread_bytes",
+                  fmt::format("{} MiB of your answers wait in this gateway: read those first", own >> 20));
+    }
+  }
+  return Tally(own, bytes);
+}
+
 void Quotas::count_frame(const std::string& user, Time now) {
   if (!user.empty()) pay(by_user_[user].frames_paid_until, 1, "frames", kUserFramesPerS, now);
 }

@@ -36,6 +36,8 @@ class Quotas {
  public:
   [[nodiscard]] Tally open_connection(const std::string& user);
   [[nodiscard]] Tally open_stream(const std::string& user);
+  // For an answer, until it has been written. This limit holds for the empty user too.
+  [[nodiscard]] Tally hold_unread(const std::string& user, size_t bytes);
   void count_frame(const std::string& user, Time now);
   void count_filler(const std::string& user, size_t bytes, Time now);
 
@@ -49,7 +51,7 @@ class Quotas {
 
  private:
   struct Use {
-    size_t connections = 0, streams = 0;
+    size_t connections = 0, streams = 0, unread_bytes = 0;
     Time calls_paid_until, frames_paid_until, filler_paid_until, bytes_paid_until;
   };
 

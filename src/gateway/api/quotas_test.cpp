@@ -59,5 +59,27 @@ TEST(Quotas, AClosedStreamMakesRoom) {
   EXPECT_NO_THROW((void)quotas.open_stream("ada"));
 }
 
+TEST(Quotas, UnreadAnswersAreBoundedAndLeaveRoomForOthers) {
+  constexpr size_t kPicture = 64 << 20;
+  Quotas quotas;
+  std::vector<Tally> unread;
+  const auto pictures_taken = [&](const std::string& user) {
+    const size_t before = unread.size();
+    try {
+      while (unread.size() < 100) unread.push_back(quotas.hold_unread(user, kPicture));
+    } catch (const Fault& fault) {
+      EXPECT_EQ(fault.kind, FaultKind::over_limit);
+    }
+    return unread.size() - before;
+  };
+  EXPECT_EQ(pictures_taken(""), 8);
+  EXPECT_EQ(pictures_taken("ada"), 4);
+  EXPECT_EQ(pictures_taken("bob"), 2);
+  for (const char* user : {"cy", "di", "ed"}) EXPECT_EQ(pictures_taken(user), 1);
+  for (int small = 0; small < kMaxUserStreams; ++small) unread.push_back(quotas.hold_unread("flo", 2 << 20));
+  unread.clear();
+  EXPECT_EQ(pictures_taken("ada"), 8);
+}
+
 }  // namespace
 }  // namespace dlvr

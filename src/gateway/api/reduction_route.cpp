@@ -63,7 +63,6 @@ Async<Answer> post_reduction(Call& call) {
   const FairShare::Share turn = co_await turn_to_reduce(call, hooks);
   std::string last = co_await api.data.reduce(request, hooks);
   if (last.size() > kLargeLineBytes) co_await hooks.send(std::exchange(last, {}));
-  co_await api.data.confirm(call.permit);
   co_return Answer{200, std::move(last)};
 }
 

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <charconv>
 #include <random>
 #include <ranges>
 
@@ -11,6 +10,7 @@
 #include "common/protocol/dataset_json.h"
 #include "common/protocol/recovery_report.h"
 #include "gateway/api/caller.h"
+#include "gateway/api/change_route.h"
 #include "gateway/api/derivation_route.h"
 #include "gateway/api/look_routes.h"
 #include "gateway/api/posted_frame.h"
@@ -52,36 +52,6 @@ BlockPath block_path(const Call& call) {
   if (call.names.size() > 2) path.block = call.number(2, "block id");
   if (call.names.size() > 3) path.last = call.number(3, "last block id");
   return path;
-}
-
-// A client that has only finished sending looks the same.
-std::function<bool()> hang_up_of(Caller& caller) {
-  return [caller = caller.shared_from_this()] { return caller->has_hung_up(); };
-}
-
-Revision revision_from(const JsonField& field) {
-  const std::string& text = field.text();
-  Revision revision = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), revision);
-  if (error != std::errc() || end != text.data() + text.size()) field.refuse("must be a revision of the catalog");
-  return revision;
-}
-
-// A call that changes what a name stands for. Its caller may have given up on it, and gone to another gateway.
-template <Async<Answer> (*kAnswer)(Call&)>
-Async<Answer> change(Call& call) {
-  const Json query = call.query_json();
-  Terms terms{.is_given_up = hang_up_of(call.caller)};
-  if (const auto as_of = JsonField(query).find("as_of")) terms.as_of = revision_from(*as_of);
-  if (const auto id = JsonField(query).find("dataset_id")) terms.dataset = dataset_id_from_json(*id);
-  call.permit.narrow(std::move(terms));
-  try {
-    co_return co_await kAnswer(call);
-  } catch (const Outdated& outdated) {
-    Json refusal = refusal_json(outdated);
-    refusal["revision"] = outdated.revision;
-    co_return Answer{static_cast<int>(outdated.kind), dump(refusal)};
-  }
 }
 
 Async<Answer> get_file(Call& call) {
@@ -318,13 +288,13 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/tokens", Rights::admin, Body::none, get_tokens},
     {"POST", "/v1/tokens", Rights::admin, Body::other, change<post_token>},
     {"DELETE", "/v1/tokens/*", Rights::admin, Body::none, change<delete_token>},
-    {"PUT", "/v1/holders/*/revoked", Rights::admin, Body::none, revoke_holder},
+    {"PUT", "/v1/holders/*/revoked", Rights::admin, Body::none, change<revoke_holder>},
     {"PUT", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<true>>},
     {"DELETE", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<false>>},
     {"POST", "/v1/holders/*/drain/check", Rights::admin, Body::none, check_drain},
     {"POST", "/v1/recovery", Rights::admin, Body::none, start_recovery},
     {"GET", "/v1/recovery", Rights::admin, Body::none, get_recovery},
-    {"POST", "/v1/recovery/write-offs", Rights::admin, Body::other, write_off_holders},
+    {"POST", "/v1/recovery/write-offs", Rights::admin, Body::other, change<write_off_holders>},
 };
 
 std::vector<std::string_view> segments_of(std::string_view path) {

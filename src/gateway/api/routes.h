@@ -20,7 +20,7 @@ struct Route {
   Async<Answer> (*answer)(Call&);  // Null for the WebSocket.
 };
 
-// Fills in the call's names and query, which borrows `target`. Throws a not_found Fault.
+// Fills in the call's names and query. Throws a not_found Fault.
 const Route& find_route(std::string_view method, std::string_view target, Call& call);
 
 // The most that the call's body may hold. Throws if the call can be refused without reading the body.

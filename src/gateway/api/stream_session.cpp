@@ -87,8 +87,13 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   void frame(std::optional<int64_t> seq, bool final, std::string png) override {
     if (permit_.is_revoked()) return;  // watch_permit() ends the request.
     if (final) under_way_.erase(*seq);
-    api_.blocks.make_way_for_picture(png.size());
-    outbox_.add_frame(*seq, final, std::move(png));
+    try {
+      waiting_picture_ = api_.quotas.hold_unread(permit_.token_hash(), png.size());
+      api_.blocks.make_way_for_picture(png.size());
+      outbox_.add_frame(*seq, final, std::move(png));
+    } catch (const Fault& fault) {
+      if (final) outbox_.add_refusal(seq, refusal_json(fault));
+    }
     flush();
   }
   void refused(std::optional<int64_t> seq, int retry_limit_ms) override {
@@ -136,9 +141,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       co_await writer_.await_probe(resolved.request, arrived);
       start(std::move(resolved), *message.seq, arrived);
     } catch (const Fault& fault) {
-      if (fault.reason == kCutOff || fault.reason == Etcd::kRestored) co_return close();
-      outbox_.add_refusal(message.seq, refusal_json(fault));
-      flush();
+      refuse(message.seq, fault);
     }
   }
 
@@ -179,10 +182,13 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   Async<> write_all() {
     try {
       while (outbox_.size() > 0 || writer_.wants_probe()) {
-        if (const std::optional<Outbox::Message> message = outbox_.take()) {
-          co_await writer_.send(message->bytes, message->kind != Outbox::Kind::notice);
-        } else {
+        const std::optional<Outbox::Message> message = outbox_.take();
+        if (!message) {
           co_await writer_.probe();
+        } else if (message->kind == Outbox::Kind::notice) {
+          co_await writer_.send(message->bytes, false);
+        } else {
+          co_await send_picture(*message);
         }
       }
       writing_ = false;
@@ -191,12 +197,45 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     }
   }
 
+  Async<> send_picture(const Outbox::Message& picture) {
+    const Tally unread = std::move(waiting_picture_);
+    try {
+      co_await api_.data.confirm(permit_);
+    } catch (const Fault& fault) {
+      if (picture.kind == Outbox::Kind::final) refuse(picture.seq, fault);
+      co_return;
+    }
+    const auto is_leaving = std::make_shared<bool>();
+    start_task(watch_picture(is_leaving));
+    co_await writer_.send(picture.bytes, true);
+  }
+
+  // No notice can follow half a picture, so a slow one ends with its stream.
+  Async<> watch_picture(std::weak_ptr<bool> is_leaving) {
+    try {
+      while (true) {
+        co_await sleep_for(kRevocationCheckPeriod);
+        if (is_leaving.expired()) co_return;
+        co_await api_.data.confirm(permit_);
+      }
+    } catch (const Fault&) {
+      if (!is_leaving.expired()) close();
+    }
+  }
+
+  void refuse(std::optional<int64_t> seq, const Fault& fault) {
+    if (fault.reason == kCutOff || fault.reason == Etcd::kRestored) return close();
+    outbox_.add_refusal(seq, refusal_json(fault));
+    flush();
+  }
+
   ApiContext& api_;
   std::shared_ptr<Caller> caller_;
   WebSocket socket_;
   StreamWriter writer_{*caller_, socket_, [this] { flush(); }};
   Permit permit_;
   Outbox outbox_;
+  Tally waiting_picture_;
   std::optional<int64_t> last_seq_, started_seq_;
   size_t resolving_ = 0;
   std::map<int64_t, Tally> under_way_;  // Started, and not ended.

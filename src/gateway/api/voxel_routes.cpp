@@ -57,9 +57,7 @@ Async<FairShare::Share> turn_to_cut(Call& call, size_t block_bytes) {
 
 Async<std::string> read(Call& call, BlockPath path, LevelBox box) {
   const std::function still_wanted = [&call] { call.require_wanted(); };
-  std::string bytes = co_await call.api.data.read_box(std::move(path), box, still_wanted);
-  co_await call.api.data.confirm(call.permit);
-  co_return bytes;
+  co_return co_await call.api.data.read_box(std::move(path), box, still_wanted);
 }
 
 }  // namespace
