@@ -39,12 +39,13 @@ int64_t seconds_to_arrive(const Txn& txn) {
 
 // etcd refuses a whole transaction that puts a key under a lease that has ended.
 Async<> edit_in_time(Catalog& catalog, std::function<void(const Directory&, Txn&)> plan) {
+  const Time last_chance = Clock::now() + kLongestChange / 2;  // A later attempt would end with its outcome unknown.
   co_await catalog.catch_up();
   for (int attempt = 0;; ++attempt) {
     Txn wanted;
     plan(catalog.directory(), wanted);
     if (wanted.puts.empty() && wanted.deletes.empty()) co_return;
-    if (attempt == kAttempts) {
+    if (attempt == kAttempts || (attempt > 0 && Clock::now() > last_chance)) {
       throw Fault(FaultKind::unavailable, "catalog_busy", "the catalog is too slow, and nothing has been changed");
     }
     const GrantedLease lease = co_await catalog.etcd().grant_lease(seconds_to_arrive(wanted));

@@ -4,12 +4,12 @@
 
 #include "common/net/result_by.h"
 #include "common/protocol/dataset_json.h"
+#include "gateway/access/timely_edit.h"
 #include "gateway/api/caller.h"
 
 namespace dlvr {
 namespace {
 
-constexpr Duration kLongestChange = std::chrono::seconds(18);
 // A long description goes to the catalog as text, and comes back.
 constexpr double kSlowestCatalogBytesPerS = 20e3;
 
