@@ -89,7 +89,7 @@ void Caller::close_after(Duration timeout) {
 
 bool Caller::has_hung_up() {
   pollfd watched{socket().native_handle(), POLLRDHUP, 0};
-  return poll(&watched, 1, 0) > 0;
+  return !socket().is_open() || poll(&watched, 1, 0) > 0;
 }
 
 void Caller::belongs_to(const std::string& user) {
@@ -139,10 +139,14 @@ void Caller::begin_send(size_t bytes) {
   note_busy(time_on_link(bytes));
 }
 
+size_t Caller::unacknowledged_bytes() const {
+  int bytes = 0;
+  ioctl(descriptor_, SIOCOUTQ, &bytes);
+  return bytes;
+}
+
 void Caller::end_send() {
-  int unacknowledged = 0;
-  ioctl(descriptor_, SIOCOUTQ, &unacknowledged);
-  const size_t on_the_way = unacknowledged + (path().round_trip < kLongestLocalRoundTrip ? kTunnelBytes : 0);
+  const size_t on_the_way = unacknowledged_bytes() + (path().round_trip < kLongestLocalRoundTrip ? kTunnelBytes : 0);
   if (sending_bytes_ >= on_the_way + kSmallestSampleBytes) {
     note_transfer(sending_bytes_ - on_the_way, Clock::now() - sending_since_, sending_path_);
   }

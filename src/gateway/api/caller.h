@@ -26,6 +26,7 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   void close_after(Duration timeout);
 
   bool has_hung_up();
+  size_t unacknowledged_bytes() const;
 
   // Counts the connection against `user` from now on. Throws past the user's limit.
   void belongs_to(const std::string& user);

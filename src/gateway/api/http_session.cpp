@@ -30,6 +30,13 @@ using http::field;
 
 constexpr size_t kReadBytes = 64 << 10;
 constexpr std::chrono::seconds kLongestLinger(60);
+constexpr std::chrono::milliseconds kAcknowledgementTick(2);
+
+// Whether it can harm nothing that is made after it.
+bool is_pinned(const Call& call) {
+  const Json query = call.query_json();
+  return query.contains("as_of") || query.contains("dataset_id");
+}
 
 // Closing with unread bytes would reset the connection, and many clients read nothing until they have sent all.
 Async<> linger(Caller& caller) {
@@ -123,6 +130,7 @@ class Exchange {
     if (route.body == Body::block) co_await call.begin_transfer(most_bytes);
     call.body = co_await read_body(most_bytes, call.transfer ? &*call.transfer : nullptr);
     if (!call.transfer) api_.quotas.count_bytes(permit_.token_hash(), call.body.size() - counted_bytes, Clock::now());
+    if (route.method == "DELETE" && !is_pinned(call)) co_await require_listener();
     co_await api_.data.confirm(permit_);
     require_service();
     if (route.body == Body::block) co_await call.require_stated_checksum();
@@ -138,6 +146,15 @@ class Exchange {
       api_.quotas.count_bytes(permit_.token_hash(), answer.body.size(), Clock::now());
     }
     co_return answer;
+  }
+
+  // After a loss of packets, TCP delivers an abandoned call ahead of the news that its socket is closed. But such a
+  // socket takes no bytes, so this sends the first byte that every answer has, and waits until it is acknowledged.
+  Async<> require_listener() {
+    caller_->close_after(kStallTimeout);
+    bytes_ahead_ = co_await asio::async_write(caller_->stream(), asio::buffer("H", 1), asio::use_awaitable);
+    while (!caller_->has_hung_up() && caller_->unacknowledged_bytes() > 0) co_await sleep_for(kAcknowledgementTick);
+    caller_->close_after(Duration::max());
   }
 
   // Gives the refusal, if the user is past a rate.
@@ -295,6 +312,8 @@ class Exchange {
     count_answer(answer.status);
     auto response = response_for(answer, keep_alive);
     http::response_serializer<http::string_body> serializer(response);
+    boost::system::error_code never;
+    if (bytes_ahead_ > 0) serializer.next(never, [&](auto&, const auto&) { serializer.consume(bytes_ahead_); });
     // A block is paced, and so tells nothing of the client's link.
     if (transfer_) serializer.limit(kReadBytes);
     if (!transfer_) caller_->begin_send(answer.content_type == "image/png" ? response.body().size() : 0);
@@ -316,6 +335,7 @@ class Exchange {
   std::optional<BlockTraffic::Transfer> transfer_;  // Of the block that is the answer.
   Tally unread_;                                    // Of any other.
   bool is_data_ = false;                            // As against a refusal, or the outcome of a change.
+  size_t bytes_ahead_ = 0;                          // Of the answer, which require_listener() has sent.
   bool from_gateway_page_ = false, only_reads_ = true, is_in_lines_ = false;
   bool admitted_ = false;  // A connection that is over a limit or has a bad token is not kept.
 };
