@@ -12,7 +12,7 @@ import pytest
 
 from harness import Cluster, StartCluster, wait_for
 from member_proxy import MemberProxy, proxies_for
-from uploads import Noise, is_saved
+from uploads import Noise, director_of, is_saved, status_of
 
 
 @pytest.fixture
@@ -104,3 +104,14 @@ def test_a_denial_from_memory_says_so(cluster: Cluster) -> None:
     cluster.catalog[0].pause()
     wait_for(lambda: is_saved(noise.put(0)), "the upload")
     assert denials() == [(503, "from_memory")] * 5
+
+
+def test_a_dead_director_is_replaced_though_the_watch_missed_its_end(cluster: Cluster, leader: MemberProxy) -> None:
+    wait_for(lambda: director_of(cluster) == cluster.gateways[0], "the other gateway to direct")
+    wait_for(lambda: status_of(cluster, gateway=1)["repair"]["current"], "the director's last write")
+    cluster.gateways[0].kill()
+    assert status_of(cluster, gateway=1)["catalog_up"]
+    watches, leader.skips = leader.paths.count("/v3/watch"), True
+    wait_for(lambda: leader.paths.count("/v3/watch") > watches, "a new watch")
+    leader.skips = False
+    wait_for(lambda: status_of(cluster, gateway=1)["repair"]["director"] == cluster.gateways[1].id, "the takeover")

@@ -9,7 +9,7 @@ namespace {
 
 constexpr int64_t kLeaseSeconds = 4;
 constexpr Duration kTurn = std::chrono::milliseconds(500);
-constexpr int kTurnsToDepose = 20;
+constexpr int kTurnsToDepose = 20, kTurnsToLook = 4;
 
 // Also takes the key over from an earlier run of this gateway, or from an attempt whose answer was lost. A late
 // duplicate of the request can at worst bring back a lease that is about to end.
@@ -23,11 +23,20 @@ Async<std::optional<LeaseId>> take_office(Catalog& catalog, const std::string& n
   co_return lease.id;
 }
 
+// The end of a lease is the one change that leaves the beacon alone, so no probe finds a watch that has missed it.
+Async<> look_for_vacancy(Catalog& catalog) {
+  const std::vector<KeyRange> office = {{keys::kDirector}};
+  const Snapshot snapshot = co_await catalog.etcd().read(office);
+  const Revision known = catalog.replica().revision();
+  const bool is_news = snapshot.ranges.at(0).empty() && !catalog.directory().director.empty();
+  if (is_news && known < snapshot.revision) co_await catalog.reach(known + 1);
+}
+
 }  // namespace
 
 Async<> stand_for_director(Catalog& catalog, std::string name, std::function<bool()> would_do_better) {
   while (!catalog.started()) co_await catalog.changed().wait();
-  int turns_better = 0;
+  int turns = 0, turns_better = 0;
   for (std::optional<LeaseId> lease;;) {
     // A back-up has the lease too, and renewing it would keep the restored catalog without a director.
     while (catalog.was_replaced()) co_await sleep_for(kTurn);
@@ -40,6 +49,8 @@ Async<> stand_for_director(Catalog& catalog, std::string name, std::function<boo
       } else if (director.empty() || director == name || turns_better > kTurnsToDepose) {
         lease.reset();
         lease = co_await take_office(catalog, name);
+      } else if (++turns % kTurnsToLook == 0) {
+        co_await look_for_vacancy(catalog);
       }
     } catch (const Fault& fault) {
       spdlog::debug("standing for director: {}", fault.what());
