@@ -112,7 +112,9 @@ struct Fleet::State {
       if (member->connection) co_await test_connection(member, offer.message.run());
     }
     if (!member->connection && offer.from->is_open()) take(member, offer.from);
-    co_return Parcel<wire::Offer>();
+    Parcel<wire::Offer> reply;
+    reply.message.set_address(gateways.own_address());
+    co_return reply;
   }
 
   // Ends the member's connection if it is dead. Throws if it leads to another process than `run`.

@@ -34,51 +34,63 @@ GatewayLines::GatewayLines(Endpoint& endpoint, const std::vector<std::string>& a
     endpoint_.count_as_accepted(in.from);
     must_call_ = true;
   });
-  endpoint.router().on<wire::Gateways>(Role::gateway, [this](const Incoming<wire::Gateways>& in) {
-    for (const wire::Place& gateway : in.message.gateways()) learn(gateway);
-    changed_.notify_all();
-  });
+  endpoint.router().on<wire::Gateways>(Role::gateway, [this](const Incoming<wire::Gateways>& in) { learn(in); });
   spawn(endpoint.loop(), watch());
 }
 
 void GatewayLines::keep(const ConnectionPtr& connection) {
   const std::string& name = connection->peer().name;
   for (auto [old, end] = connections_.equal_range(name); old != end; ++old) {
-    if (old->second->is_stuck()) old->second->close();
+    if (old->second.connection->is_stuck()) old->second.connection->close();
   }
   must_call_ = false;
   changed_.notify_all();
-  connection->on_close([this, entry = connections_.emplace(name, connection)] {
+  connection->on_close([this, entry = connections_.emplace(name, Kept{connection})] {
     connections_.erase(entry);
     changed_.notify_all();
   });
 }
 
-void GatewayLines::learn(const wire::Place& gateway) {
-  const auto known = std::ranges::find(lines_, gateway.address(), &Line::address);
-  if (known == lines_.end() && lines_.size() < kMostLines) {
-    // It has just started, so if it can dial it is doing so.
-    lines_.push_back({gateway.address(), gateway.name(), Clock::now() + up_to(kPause)});
-  } else if (known != lines_.end() && known->name.empty()) {
-    known->name = gateway.name();
-  }
+void GatewayLines::add(const std::string& address) {
+  if (lines_.size() == kMostLines || std::ranges::count(lines_, address, &Line::address) > 0) return;
+  // One of the two has just started, so if the gateway can dial it is doing so.
+  lines_.push_back({.address = address, .next_call = Clock::now() + up_to(kPause)});
 }
 
-ConnectionPtr GatewayLines::find(const std::string& gateway) const {
+void GatewayLines::learn(const Incoming<wire::Gateways>& list) {
+  for (auto& [name, kept] : connections_) {
+    if (kept.connection == list.from) kept.advertised = list.message.own_address();
+  }
+  listed_.clear();
+  for (const wire::Place& gateway : list.message.gateways()) {
+    add(gateway.address());
+    const auto line = std::ranges::find(lines_, gateway.address(), &Line::address);
+    if (line == lines_.end()) continue;
+    line->name = gateway.name();
+    line->advertised = gateway.address();
+    listed_.push_back(gateway.address());
+  }
+  changed_.notify_all();
+}
+
+ConnectionPtr GatewayLines::find(const std::string& gateway, const std::string& advertised) const {
   for (auto [at, end] = connections_.equal_range(gateway); at != end; ++at) {
-    if (at->second->is_open() && !at->second->is_stuck()) return at->second;
+    const Kept& kept = at->second;
+    const bool fits = advertised.empty() || kept.advertised.empty() || kept.advertised == advertised;
+    if (fits && kept.connection->is_open() && !kept.connection->is_stuck()) return kept.connection;
   }
   return nullptr;
 }
 
 ConnectionPtr GatewayLines::connection(const std::string& gateway) const {
-  if (ConnectionPtr found = find(gateway)) return found;
+  if (ConnectionPtr found = find(gateway, "")) return found;
   throw Fault(FaultKind::unavailable, "no_gateway", "this holder has no connection with that gateway");
 }
 
 bool GatewayLines::hears_any() const {
   return std::ranges::any_of(connections_, [](const auto& entry) {
-    return Clock::now() < entry.second->last_heard() + kLongestSilence && !entry.second->is_stuck();
+    const ConnectionPtr& connection = entry.second.connection;
+    return Clock::now() < connection->last_heard() + kLongestSilence && !connection->is_stuck();
   });
 }
 
@@ -91,9 +103,9 @@ Async<> GatewayLines::watch() {
   for (;; co_await changed_.wait(Clock::now() + kTick)) {
     if (!endpoint_.is_in_service()) continue;
     for (Line& line : lines_) {
-      if (line.is_offering && find(line.name)) line.give_up.request_stop();
+      if (line.is_offering && is_served(line)) line.give_up.request_stop();
       if (line.is_offering || line.connecting == kMostConnecting || Clock::now() < line.next_call) continue;
-      if (find(line.name) || (has_namesake_ && has_namesake_ != &line)) continue;
+      if (is_served(line) || (has_namesake_ && has_namesake_ != &line)) continue;
       // If others are heard, the fault is not in this holder's link.
       if (hears_any()) line.next_call = Clock::now() + kPause;
       spawn(endpoint_.loop(), call(line));
@@ -116,7 +128,7 @@ Async<> GatewayLines::call(Line& line) {
     last_failure_ = fmt::format("cannot reach {}: {}", line.address, system ? system->code().message() : error.what());
   }
   --line.connecting;
-  if (!is_connected || line.is_offering || find(line.name)) co_return;
+  if (!is_connected || line.is_offering || is_served(line)) co_return;
   line.is_offering = true;
   co_await offer(line, std::move(socket));
   line.is_offering = false;
@@ -134,7 +146,8 @@ Async<> GatewayLines::offer(Line& line, tcp::socket socket) {
     line.name = connection->peer().name;
     wire::Offer offer;
     offer.set_run(endpoint_.run());
-    co_await connection->call<wire::Offer>(offer, Lane::control, kOfferTimeout);
+    const auto reply = co_await connection->call<wire::Offer>(offer, Lane::control, kOfferTimeout);
+    line.advertised = reply.message.address();
     line.failures = 0;
     last_failure_.clear();
     if (has_namesake_ == &line) has_namesake_ = nullptr;
@@ -146,14 +159,14 @@ Async<> GatewayLines::offer(Line& line, tcp::socket socket) {
     const auto* fault = dynamic_cast<const Fault*>(&error);
     if (fault && fault->reason == "name_in_use") give_way_to_namesake(line);
   }
-  const auto is_this = [&](const auto& entry) { return entry.second == connection; };
+  const auto is_this = [&](const auto& entry) { return entry.second.connection == connection; };
   if (connection && std::ranges::none_of(connections_, is_this)) connection->close();
 }
 
 // Or some gateways might keep the one, and some the other.
 void GatewayLines::give_way_to_namesake(const Line& line) {
   if (!std::exchange(has_namesake_, &line)) spdlog::error("{}", last_failure_);
-  for (const auto& [name, connection] : connections_) connection->close();
+  for (const auto& [name, kept] : connections_) kept.connection->close();
 }
 
 }  // namespace dlvr

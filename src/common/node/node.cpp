@@ -96,7 +96,7 @@ Detours& Node::detours() {
   return *detours_;
 }
 
-const GatewayLines& Node::gateway_lines() const {
+GatewayLines& Node::gateway_lines() const {
   DLVR_CHECK(gateway_lines_ != nullptr);
   return *gateway_lines_;
 }

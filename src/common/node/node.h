@@ -41,7 +41,7 @@ class Node {
   Fleet& fleet();
   Detours& detours();
   // Only a holder has them.
-  const GatewayLines& gateway_lines() const;
+  GatewayLines& gateway_lines() const;
 
   // The factor of `dlvr fault slow`, on top of config().injected.slowdown. Safe on any thread.
   const std::atomic<double>& fault_slowdown() const { return fault_slowdown_; }

@@ -23,12 +23,13 @@ bool is_ending(const Directory& directory, const std::string& id) {
                              [&](const auto& entry) { return std::ranges::count(entry.second.ends(), id) > 0; });
 }
 
-wire::Gateways gateways_of(const Directory& directory) {
+wire::Gateways gateways_of(const Directory& directory, const std::string& own_address) {
   std::set<std::pair<std::string, std::string>> places;
   for (const auto& [id, session] : directory.sessions) {
     if (!session.address().empty()) places.emplace(session.gateway(), session.address());
   }
   wire::Gateways gateways;
+  gateways.set_own_address(own_address);
   for (const auto& [name, address] : places) {
     wire::Place& place = *gateways.add_gateways();
     place.set_name(name);
@@ -80,7 +81,7 @@ void Session::follow_directory() {
   if (directory.edition != doubt_edition_) in_doubt_.clear();
   if (has_begun_ && !directory.gateway_urls.contains(context_.node.config().name)) is_retired_ = true;
   for (const auto& [key, revocation] : directory.revocations) heed(revocation);
-  context_.node.fleet().set_gateways(gateways_of(directory));
+  context_.node.fleet().set_gateways(gateways_of(directory, context_.node.config().advertise));
   if (directory.sessions.contains(id_)) {
     has_begun_ = is_on_record_ = true;
   } else if (is_on_record_) {

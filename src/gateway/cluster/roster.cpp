@@ -276,7 +276,12 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
     joining.set_address(address);
     joining.set_speed(request.message.speed());
     joining.set_part_time(request.message.part_time());
-    co_await catalog_.edit(plan);
+    try {
+      co_await catalog_.edit(plan);
+    } catch (const Fault&) {
+      joining_.erase(peer.name);  // Or another holder's join would record it, when it may be out of date.
+      throw;
+    }
   }
   joining_.erase(peer.name);
   Parcel<wire::Joined> joined;

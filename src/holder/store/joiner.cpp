@@ -1,9 +1,14 @@
 #include "holder/store/joiner.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <set>
 
 #include "common/base/fault.h"
 #include "common/base/secret.h"
+#include "common/base/text_file.h"
 #include "common/protocol/evidence.pb.h"
 
 namespace dlvr {
@@ -18,20 +23,46 @@ constexpr Duration kTurn = 500ms;
 
 }  // namespace
 
-Joiner::Joiner(Node& node, std::function<float()> speed) : node_(node), speed_(std::move(speed)) {
+Joiner::Joiner(Node& node, std::function<float()> speed, std::filesystem::path gateways_file)
+    : node_(node), speed_(std::move(speed)), gateways_file_(std::move(gateways_file)) {
+  std::ifstream file(gateways_file_);
+  for (std::string address; file >> address;) node.gateway_lines().add(kept_gateways_.emplace_back(address));
+  spawn(node.loop(), keep_gateways());
   node.router().on<wire::JoinAgain>(Role::gateway, [this](const auto& /*notice*/) { must_join_ = true; });
   node.add_health_check([this] { return refusal_; });
   if (!node.config().holder.gateways.empty()) spawn(node.loop(), run());
 }
 
+Async<> Joiner::keep_gateways() {
+  const auto write = [this] {
+    write_private_text(gateways_file_, fmt::format("{}\n", fmt::join(kept_gateways_, "\n")));
+  };
+  while (true) {
+    co_await sleep_for(kTurn);
+    const std::vector<std::string>& listed = node_.gateway_lines().listed();
+    if (listed.empty() || listed == kept_gateways_) continue;
+    kept_gateways_ = listed;
+    try {
+      co_await run_on(writer_, write);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("after a restart, this holder will know only its config's gateways: {}", error.what());
+    }
+  }
+}
+
+std::string Joiner::gateway_for(size_t turn) const {
+  std::set<std::string> gateways(kept_gateways_.begin(), kept_gateways_.end());
+  gateways.insert(node_.config().holder.gateways.begin(), node_.config().holder.gateways.end());
+  return *std::next(gateways.begin(), turn % gateways.size());
+}
+
 Async<> Joiner::run() {
-  const auto& gateways = node_.config().holder.gateways;
   while (speed_() <= 0) co_await sleep_for(kFirstPause);
   // Each holder starts at another gateway.
-  for (size_t turn = random_id() % gateways.size();;) {
+  for (size_t turn = random_id();;) {
     must_join_ = false;
     for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
-      const bool joined = co_await try_join(gateways[turn++ % gateways.size()]);
+      const bool joined = co_await try_join(gateway_for(turn++));
       if (joined) break;
       co_await sleep_for(pause);
     }

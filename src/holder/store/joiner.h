@@ -1,5 +1,8 @@
 #pragma once
 
+#include <boost/asio/thread_pool.hpp>
+
+#include <filesystem>
 #include <functional>
 
 #include "common/node/node.h"
@@ -12,14 +15,20 @@ namespace dlvr {
 class Joiner {
  public:
   // `speed` gives wire::Load's usual_speed, or 0 until that is measured. Joining waits for it.
-  Joiner(Node& node, std::function<float()> speed);
+  // `gateways_file` keeps the gateways' addresses for the next start, since those of the config may all have gone.
+  Joiner(Node& node, std::function<float()> speed, std::filesystem::path gateways_file);
 
  private:
   Async<> run();
+  std::string gateway_for(size_t turn) const;
+  Async<> keep_gateways();
   Async<bool> try_join(std::string gateway);
 
   Node& node_;
   std::function<float()> speed_;
+  const std::filesystem::path gateways_file_;
+  std::vector<std::string> kept_gateways_;
+  asio::thread_pool writer_{1};
   bool must_join_ = false;
   std::string refusal_;  // One that lasts until the operator acts.
 };

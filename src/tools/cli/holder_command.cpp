@@ -34,7 +34,9 @@ void keep_freed_memory() {
     drawing.give_way();
   };
   ReduceService reducing(node, store, after_all_frames, [&] { return drawing.cores(); });
-  Joiner joiner(node, [&] { return drawing.load().usual_speed; });
+  Joiner joiner(
+      node, [&] { return drawing.load().usual_speed; },
+      std::filesystem::path(config_file).replace_extension(".gateways"));
   take_short_turns();
   node.run();
 }
