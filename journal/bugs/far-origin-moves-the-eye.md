@@ -8,6 +8,6 @@
 
 **Fix.** It is at most 10⁻⁶ voxels, which changes nothing within 2 × 10⁹ voxels of zero.
 
-**Limit.** From 10¹³ voxels on, a plain renderer in double precision is itself off by more than 1 in a thin layer.
+**Limit.** From 10¹³ voxels on, a plain renderer in double precision is itself off by more than 1 in a thin layer. So the reference now [moves the origin to zero](solids-far-out.md).
 
 **Test.** `AnEyeBesideAFaceStaysThereHoweverFarTheOriginIs`.

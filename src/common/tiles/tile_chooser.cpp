@@ -11,15 +11,15 @@ constexpr double kSampleReach = 0.75;
 
 }  // namespace
 
-TileChooser::TileChooser(const Geometry& geometry, const View& view)
-    : geometry_(geometry),
-      drawn_(drawn_box(geometry, view)),
-      kind_(geometry, view),
-      rule_(view.transfer, length(drawn_.max - drawn_.min), std::ranges::max(geometry.spacing)),
-      camera_(view.camera),
-      axes_(view.camera),
-      width_(view.rays().width * view.ray_aspect()),
-      height_(view.rays().height) {}
+TileChooser::TileChooser(const NearZero& near)
+    : geometry_(near.geometry()),
+      drawn_(drawn_box(near.geometry(), near.view())),
+      kind_(near.geometry(), near.view()),
+      rule_(near.view().transfer, length(drawn_.max - drawn_.min), std::ranges::max(near.geometry().spacing)),
+      camera_(near.view().camera),
+      axes_(near.view().camera),
+      width_(near.view().rays().width * near.view().ray_aspect()),
+      height_(near.view().rays().height) {}
 
 // Any value may show, wherever the first field has an opacity. That field has spent the margin for precision.
 TileChooser TileChooser::for_colours(const Geometry& geometry, const View& view) {

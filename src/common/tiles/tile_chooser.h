@@ -3,6 +3,7 @@
 #include "common/tiles/precision_rule.h"
 #include "common/tiles/tile_index.h"
 #include "common/view/stripe.h"
+#include "common/volume/far_places.h"
 #include "common/volume/picture_kind.h"
 
 namespace dlvr {
@@ -16,7 +17,7 @@ struct StripeRange {
 // Which tiles a view needs, and how many of their layers. Immutable.
 class TileChooser {
  public:
-  TileChooser(const Geometry& geometry, const View& view);
+  TileChooser(const Geometry& geometry, const View& view) : TileChooser(NearZero(geometry, view)) {}
   // For the field that a view takes its colours from.
   static TileChooser for_colours(const Geometry& geometry, const View& view);
 
@@ -28,6 +29,8 @@ class TileChooser {
   TileSelection usable(const TileIndex& index, Level level, TileSelection held) const;
 
  private:
+  explicit TileChooser(const NearZero& near);
+
   int sections_needed(const TileEntry& entry, Level level) const;
   bool is_seen(const Box& box, const StripeRange& stripes) const;
 

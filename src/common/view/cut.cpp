@@ -13,10 +13,10 @@ constexpr double kParallel = 1e-13, kInPlane = 1e-9;
 
 // How far a box's middle lies beyond a plane, and how far the box reaches from there towards it.
 std::pair<double, double> place_of(const Box& part, const CutPlane& plane) {
-  const Vec3 half = 0.5 * (part.max - part.min);
+  const Vec3 half = 0.5 * (part.max - part.min), normal = unit(plane.normal);
   double reach = 0;
-  for (int axis = 0; axis < 3; ++axis) reach += std::abs(plane.normal[axis]) * half[axis];
-  return {dot(plane.normal, part.min - plane.point + half), reach};
+  for (int axis = 0; axis < 3; ++axis) reach += std::abs(normal[axis]) * half[axis];
+  return {dot(normal, part.min - plane.point + half), reach};
 }
 
 bool meets(const Box& part, const CutPlane& plane) {

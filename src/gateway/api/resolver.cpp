@@ -5,6 +5,7 @@
 #include "common/base/fault.h"
 #include "common/protocol/dataset_json.h"
 #include "common/protocol/frame_json.h"
+#include "common/volume/far_places.h"
 
 namespace dlvr {
 
@@ -84,6 +85,11 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
                     colour_values ? quantile_of(*colour_values) : Quantile());
     };
     request.expansion = co_await threads_.run(std::move(sharer), work);
+  }
+  if (!can_aim(ready.facts->geometry, request.expansion->request.view)) {
+    throw Fault(FaultKind::bad_input, "bad_request",
+                "camera.position is too far from the volume to aim rays at it: move it nearer, and give ortho_height "
+                "for parallel rays");
   }
   request.expansion->request.data = identity_of(ready);
   request.expansion->request.dataset_id = id_text(ready.facts->key.dataset);

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "common/volume/far_places.h"
 #include "image/render/boxes.h"
 #include "image/render/surface_marcher.h"
 
@@ -30,10 +31,11 @@ void crop_to_light(Stripe& stripe) {
 class Caster::State {
  public:
   State(const Geometry& geometry, const View& view, std::shared_ptr<const Optics> optics, Scene scene)
-      : stage_(geometry, view, scene.blocks),
+      : near_(geometry, view),
+        stage_(near_.geometry(), near_.view(), scene.blocks),
         surfaces_(view.surfaces ? std::make_unique<SurfaceMarcher>(view, stage_) : nullptr),
         optics_(std::move(optics)),
-        boxes_(geometry, view, stage_, *optics_, std::move(scene)) {}
+        boxes_(near_.geometry(), near_.view(), stage_, *optics_, std::move(scene)) {}
 
   Work draw(const std::atomic<bool>& cancelled, Stripe& stripe, const Pause& pause) const {
     thread_local std::vector<BoxToDraw> boxes;
@@ -50,6 +52,7 @@ class Caster::State {
   }
 
  private:
+  NearZero near_;
   Stage stage_;
   std::unique_ptr<const SurfaceMarcher> surfaces_;
   std::shared_ptr<const Optics> optics_;

@@ -10,6 +10,7 @@
 #include "common/tiles/coded_level.h"
 #include "common/tiles/tile_chooser.h"
 #include "common/tiles/tile_set.h"
+#include "common/volume/far_places.h"
 #include "image/render/test_picture.h"
 
 namespace dlvr {
@@ -81,6 +82,22 @@ class RandomFrames {
     view.width += any_of({0, 1, 10, 37, 700});
     view.height += any_of({0, 1, 2, 37, 300});
     return view;
+  }
+
+  // The same picture from very far away, through a longer lens.
+  Camera from_afar(Camera camera, const Geometry& geometry) {
+    const Vec3 away = camera.position - camera.target;
+    const double times = power(7, 11.9) * std::ranges::max(geometry.spacing) / length(away);
+    camera.position = camera.target + times * away;
+    if (camera.lens == Lens::perspective)
+      camera.opening = CameraAxes(camera).half_height / times * 360 / std::numbers::pi;
+    return camera;
+  }
+
+  Geometry far_from_zero(Geometry geometry) {
+    for (int axis = 0; axis < 3; ++axis)
+      geometry.origin[axis] = any_of({-1, 1}) * power(10, 14) * geometry.spacing[axis];
+    return geometry;
   }
 
   // Planes along the axes, almost so and oblique; and boxes inside the volume or reaching out of it.
@@ -258,6 +275,7 @@ struct Kind {
   bool fewer_rays = false, cut = false, surfaces = false, colour_by = false;
   bool block_by_block = false;  // From whole bricks, in a scene each.
   bool crowded = false;         // Cameras, cuts and the faces of boxes share a few planes.
+  bool far_eye = false, far_origin = false;
 };
 
 // Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
@@ -267,13 +285,15 @@ void check_random_frames(const Kind& kind) {
   int64_t pixels = 0, unjudged = 0;
   for (int dataset = 0; dataset < 60; ++dataset) {
     RandomFrames random(1000 * seed + dataset, kind.crowded);
-    const Geometry geometry = random.geometry();
+    const Geometry geometry = kind.far_origin ? random.far_from_zero(random.geometry()) : random.geometry();
     const std::vector<float> values = random.values(geometry);
     const WholeVolume volume(geometry, values);
     const std::vector<float> second_values = kind.colour_by ? random.values(geometry) : values;
     const WholeVolume second(geometry, second_values);
     for (int frame = 0; frame < 8; ++frame) {
       View view = random.view(geometry, values);
+      if (kind.far_eye) view.camera = random.from_afar(view.camera, geometry);
+      if (view.camera.position == view.camera.target || !can_aim(geometry, view)) continue;
       if (kind.fewer_rays) view = random.enlarged(view);
       if (kind.cut) view.cut = random.cut(geometry);
       if (kind.surfaces) view.show(random.surfaces(values));
@@ -322,6 +342,16 @@ TEST(RandomSurfacesTest, EqualTheReferenceWithCutsInManyScenes) {
 TEST(RandomSurfacesTest, EqualTheReferenceWhereRaysStartOnFacesOrRunInThem) {
   check_random_frames({.cut = true, .surfaces = true, .crowded = true});
   check_random_frames({.cut = true, .surfaces = true, .block_by_block = true, .crowded = true});
+}
+
+TEST(RandomFarFramesTest, EqualTheReferenceFromADistantEye) {
+  check_random_frames({.cut = true, .far_eye = true});
+  check_random_frames({.cut = true, .surfaces = true, .block_by_block = true, .far_eye = true});
+}
+
+TEST(RandomFarFramesTest, EqualTheReferenceFarFromZero) {
+  check_random_frames({.cut = true, .far_origin = true});
+  check_random_frames({.cut = true, .surfaces = true, .block_by_block = true, .far_origin = true});
 }
 
 TEST(RandomCutsTest, EqualTheReferenceWhereRaysStartOnFacesOrRunInThem) {

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/view/stripe.h"
+#include "common/volume/far_places.h"
 #include "common/volume/picture_kind.h"
 
 namespace dlvr {
@@ -96,6 +97,7 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
       centre_row((view.rays().height - 1) / 2.0),
       row_pitch(2 * axes.half_height / view.rays().height / (orthographic ? step_length : 1)),
       column_pitch(row_pitch * view.ray_aspect()),
+      steps_to_volume(steps_before_volume(geometry, view.camera)),
       cutter(cutter_for(geometry, view, blocks)),
       corner_(blocks.low),
       width_(view.rays().width),
@@ -110,7 +112,8 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
     eye[axis] = in_voxels(geometry, view.camera.position, axis);
     // A ray that lies in a face, give or take rounding, goes to the box that owns the face, in every scene alike.
     if (is_flat(axis)) nudge[axis] = 4 * kRounding * (std::abs(eye[axis]) + geometry.shape[axis]);
-    eye[axis] = (eye[axis] + nudge[axis]) - voxels.low[axis];
+    eye_in_volume_[axis] = eye[axis] + nudge[axis];
+    eye[axis] = eye_in_volume_[axis] - voxels.low[axis];
     size_[axis] = voxels.size(axis);
     voxels_per_step[axis] = step_length / geometry.spacing[axis];
     camera_rows_[0][axis] = axes.right[axis] / voxels_per_step[axis];
@@ -254,8 +257,12 @@ StageRay Stage::ray_through(int column, int row, double steps_on) const {
   for (int axis = 0; axis < 3; ++axis) {
     const double scale = voxels_per_step[axis];
     ray.direction[axis] = std::abs(direction[axis]) < kFlat ? 0 : direction[axis] * scale;
-    ray.start[axis] = eye[axis] + (orthographic ? aside[axis] * scale : 0);
-    ray.start[axis] += steps_on * ray.direction[axis];
+    const double offset = orthographic ? aside[axis] * scale : 0;
+    // The long way from a distant eye is rounded alike for all scenes.
+    ray.start[axis] = steps_to_volume == 0 ? eye[axis] + offset
+                                           : std::fma(steps_to_volume, ray.direction[axis], eye_in_volume_[axis]) +
+                                                 offset - corner_[axis] * block_edge;
+    ray.start[axis] += (steps_on - steps_to_volume) * ray.direction[axis];
   }
   return std::isfinite(dot(ray.start, ray.direction)) ? ray : StageRay{{{-1, -1, -1}}, {}};
 }

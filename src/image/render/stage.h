@@ -77,6 +77,7 @@ class Stage {
   double row_pitch, column_pitch;
   // Whole steps of the coarsest level, so that every level's steps still end at whole times.
   double skipped_steps = 0;
+  double steps_to_volume;  // Of those, as many as every scene of the view skips.
   // The one of y and z along which a packet's samples lie closer together.
   int thin_axis = 2;
   std::optional<Box> clip;          // Only if it cuts the scene.
@@ -109,7 +110,7 @@ class Stage {
   Index3 corner_;       // The scene's lowest block.
   IndexBox unclipped_;  // The blocks that the clip box leaves, counted from there.
   Index3 nearest_{};    // Likewise. It may lie just outside the scene.
-  Vec3 size_{};
+  Vec3 size_{}, eye_in_volume_{};
   std::array<Vec3, 3> camera_rows_{};  // They turn an offset from the eye into steps to the right, up and forward.
   int width_, height_;
   PixelRange rows_{};  // Of the whole scene.

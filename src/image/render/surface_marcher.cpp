@@ -225,7 +225,7 @@ Work SurfaceMarcher::march(std::span<const BoxToDraw> boxes, const std::atomic<b
   rays.clear();
   for (int n = 0; n < std::ssize(stripe.quads) * kQuadPixels; ++n) {
     const auto [x, y] = pixel_of(stripe, n);
-    const StageRay ray = stage_.ray_through(x, y, 0);  // So all scenes agree on its times.
+    const StageRay ray = stage_.ray_through(x, y, stage_.steps_to_volume);  // So all scenes agree on its times.
     rays.push_back({ray, {{1 / ray.direction[0], 1 / ray.direction[1], 1 / ray.direction[2]}}, stage_.kept_of(ray)});
   }
   Work work{.effort = kEffortPerSurfaceRay * rays.size()};

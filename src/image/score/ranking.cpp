@@ -11,6 +11,7 @@
 #include "common/base/check.h"
 #include "common/view/stripe.h"
 #include "common/volume/effort.h"
+#include "common/volume/far_places.h"
 #include "common/volume/picture_kind.h"
 #include "image/score/exact_share.h"
 #include "image/score/survey.h"
@@ -207,8 +208,10 @@ Ranker::~Ranker() = default;
 
 size_t Ranker::kept_bytes() const { return state_->recent_bytes; }
 
-Ranking Ranker::rank(const View& view) const {
-  const Geometry& geometry = state_->geometry;
+Ranking Ranker::rank(const View& asked) const {
+  const NearZero near(state_->geometry, asked);
+  const Geometry& geometry = near.geometry();
+  const View& view = near.view();
   const auto looks = state_->looks_under(view);
   const Projection projection(geometry, view);
   std::vector<Listed> listed = list_blocks(geometry.grid(), projection, *looks);

@@ -37,7 +37,7 @@ class Ranker {
   Ranker(const Geometry& geometry, std::span<const Summary> summaries);
   ~Ranker();
 
-  Ranking rank(const View& view) const;
+  Ranking rank(const View& asked) const;
   // What it keeps for the transfer functions that it has met lately.
   size_t kept_bytes() const;
 

@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "common/base/check.h"
+#include "common/volume/far_places.h"
 #include "tools/verify/step_optics.h"
 
 namespace dlvr {
@@ -32,14 +33,17 @@ Rgb Light::over(const Rgb& background) const {
 }
 
 Reference::Reference(const VoxelSource& source, const View& view, const VoxelSource* colours)
-    : source_(source), colours_(colours), view_(view) {
+    : source_(source), colours_(colours) {
   DLVR_CHECK(colours || !view.colour_by);
+  const NearZero near(source.geometry(), view);
+  geometry_ = near.geometry(), view_ = near.view();
+  way_to_volume_ = steps_before_volume(geometry_, view_.camera) * std::ranges::min(geometry_.spacing);
   for (int axis = 0; axis < 3; ++axis) {
     drawn_.min[axis] = geometry().origin[axis];
     drawn_.max[axis] = geometry().origin[axis] + geometry().shape[axis] * geometry().spacing[axis];
-    if (view.clip) {
-      drawn_.min[axis] = std::max(drawn_.min[axis], view.clip->min[axis]);
-      drawn_.max[axis] = std::min(drawn_.max[axis], view.clip->max[axis]);
+    if (view_.clip) {
+      drawn_.min[axis] = std::max(drawn_.min[axis], view_.clip->min[axis]);
+      drawn_.max[axis] = std::min(drawn_.max[axis], view_.clip->max[axis]);
     }
     for (Level level = 0; level < kLevels; ++level) {
       level_shapes_[level][axis] = ((geometry().shape[axis] - 1) >> level) + 1;
@@ -77,8 +81,10 @@ Reference::Ray Reference::ray_through(double x, double y) const {
   const double rightward = (2 * (x + 0.5) / view_.width - 1) * view_.width / view_.height;
   const double upward = 1 - 2 * (y + 0.5) / view_.height;
   const Vec3 aside = rightward * right + upward * up;
-  if (camera.lens == Lens::orthographic) return {camera.position + camera.opening / 2 * aside, forward};
-  return {camera.position, unit(forward + std::tan(camera.opening * std::numbers::pi / 360) * aside)};
+  if (camera.lens == Lens::orthographic)
+    return {camera.position + way_to_volume_ * forward + camera.opening / 2 * aside, forward};
+  const Vec3 direction = unit(forward + std::tan(camera.opening * std::numbers::pi / 360) * aside);
+  return {camera.position + way_to_volume_ * direction, direction};
 }
 
 std::vector<Crossing> Reference::crossings(double x, double y) const {

@@ -51,8 +51,9 @@ class Reference {
   // The light of one of those crossings by itself.
   Light trace(const Crossing& crossing, Level level, double x, double y) const;
 
+  // Both are moved, if the volume lies far from zero.
   const View& view() const { return view_; }
-  const Geometry& geometry() const { return source_.geometry(); }
+  const Geometry& geometry() const { return geometry_; }
 
  private:
   struct Ray {
@@ -79,7 +80,9 @@ class Reference {
 
   const VoxelSource& source_;
   const VoxelSource* colours_;
+  Geometry geometry_;
   View view_;
+  double way_to_volume_ = 0;  // A distant camera's rays start after this much of their way.
   bool shows_alpha_ = false;
   Box drawn_;  // The volume inside the clip box.
   std::array<Index3, kLevels> level_shapes_{};

@@ -52,7 +52,7 @@ struct Stretch {
 };
 
 Vec3 to_lamp(const View& view) {
-  const Vec3& towards = view.surfaces.value().lighting.direction;
+  const Vec3 towards = unit(view.surfaces.value().lighting.direction);
   const Vec3 back = unit(view.camera.position - view.camera.target), right = unit(cross(unit(view.camera.up), back));
   return unit(towards[0] * right + towards[1] * cross(back, right) + towards[2] * back);
 }
