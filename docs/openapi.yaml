@@ -42,6 +42,7 @@ paths:
                 properties:
                   request: {$ref: "#/components/schemas/Request"}
                   shorthand: {$ref: "#/components/schemas/Request"}
+                  data: {type: string, description: As in the manifest of a frame drawn now. Absent with for_timesteps.}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/colormaps:
     get:

@@ -41,7 +41,9 @@ Json histogram_json(const ValueHistogram& values, const ValueAxis& axis, int64_t
 }
 
 Answer answer_with(const Expansion& expansion) {
-  return json_answer({{"request", to_json(expansion.request)}, {"shorthand", expansion.shorthand}});
+  Json json{{"request", to_json(expansion.request)}, {"shorthand", expansion.shorthand}};
+  if (!expansion.request.data.empty()) json["data"] = expansion.request.data;
+  return json_answer(json);
 }
 
 Async<> add_values(Call& call, const ReadyTimestep& timestep, std::optional<ValueHistogram>& together) {

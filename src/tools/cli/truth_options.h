@@ -29,6 +29,7 @@ class TruthOptions {
   // The same options for a second field: from `file`, or from the cluster if that is empty.
   TruthOptions of_second_field(const std::filesystem::path& file) const;
 
+  bool reads_back() const { return files_.empty() && synthetic_kind_.empty(); }
   unsigned threads() const { return threads_; }
 
  private:

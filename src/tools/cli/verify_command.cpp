@@ -10,7 +10,8 @@
 namespace dlvr {
 namespace {
 
-constexpr const char* kExamples = R"(Exits with 0 if the frame keeps every promise, and with 1 if not.
+constexpr const char* kExamples =
+    R"(Exits with 0 if the frame keeps every promise, with 1 if not, and with 2 if it could not be checked.
 
 Examples:
   dlvr verify frame.png --dir cluster
@@ -43,15 +44,26 @@ Geometry stated_geometry(const VerifyOptions& options, uint32_t timestep) {
   return geometry;
 }
 
+void require_same_data(const Access& access, const FrameRequest& request) {
+  if (!has_other_data(access, request)) return;
+  const auto& colour_by = request.view.colour_by;
+  throw Fault(FaultKind::bad_input, "other_data",
+              fmt::format(R"(the frame was drawn from other data than "{}"{} now has: give the original files with )"
+                          "--volume and --block, and no cluster",
+                          request.dataset, colour_by ? fmt::format(R"( or "{}")", colour_by->dataset) : ""));
+}
+
 void verify(const VerifyOptions& options, bool has_cluster) {
   const std::string png = read_input(options.frame);
   const Manifest manifest = manifest_of(png);
   FrameContext context{manifest.request};
   const FrameRequest& request = context.request;
+  const bool reads_back = options.truth.reads_back() || (request.view.colour_by && options.colour_volume.empty());
   std::optional<Access> access;
   Dataset dataset;
   if (has_cluster) {
     access = options.access.access();
+    if (reads_back) require_same_data(*access, request);
     dataset = describe_dataset(*access, request.dataset).description;
     // Not where blocks lie, since repair may have moved every copy since the frame was drawn.
     context.holders.groups = known_holders(*access, request.dataset).groups;
@@ -77,6 +89,8 @@ void verify(const VerifyOptions& options, bool has_cluster) {
   const PictureCheck picture(*voxels, request.view, std::move(spots), options.truth.threads(), colours.get());
   Violations found;
   const std::optional<CheckedFrame> frame = check_frame(png, context, picture, found);
+  // It may have been replaced meanwhile. Even with files, the grid is the cluster's.
+  if (access && frame && !found.empty()) require_same_data(*access, request);
   if (!frame) return give_verdict(Json::object(), "", found, options.json);
   const size_t blocks = frame->manifest.ids.size();
   const auto [columns, rows] = frame->manifest.rays();
@@ -109,7 +123,13 @@ const Command kVerify(Topic::checking, [](CLI::App& program) {
   offline.add_option("--origin", options->origin, "Default: 0,0,0")->delimiter(',')->type_name("X,Y,Z");
   offline.add_option("--spacing", options->spacing, "Default: 1,1,1")->delimiter(',')->type_name("X,Y,Z");
   command.footer(kExamples);
-  command.callback([options, &command] { verify(*options, command.count("--dir") + command.count("--url") > 0); });
+  command.callback([options, &command] {
+    try {
+      verify(*options, command.count("--dir") + command.count("--url") > 0);
+    } catch (const Fault& fault) {
+      throw Fault(FaultKind::bad_input, fault.reason, fault.what());  // Status 1 would blame the frame.
+    }
+  });
 });
 
 }  // namespace

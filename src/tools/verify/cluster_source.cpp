@@ -10,6 +10,7 @@
 
 #include "common/base/fault.h"
 #include "common/protocol/dataset_json.h"
+#include "common/protocol/frame_json.h"
 #include "tools/client/client.h"
 
 namespace dlvr {
@@ -111,6 +112,11 @@ KnownHolders known_holders(const Access& access, const std::string& dataset) {
     return names;
   };
   return known;
+}
+
+bool has_other_data(const Access& access, const FrameRequest& drawn) {
+  return !drawn.data.empty() &&
+         Client(access).call_json("POST", "/v1/resolve", to_json(drawn)).value("data", drawn.data) != drawn.data;
 }
 
 std::unique_ptr<VolumeSource> read_back(const Access& access, const Dataset& dataset, uint32_t timestep,
