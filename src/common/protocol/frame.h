@@ -72,6 +72,7 @@ std::string json_after_start(const Manifest& manifest);
 // Its three parts, each a run of members.
 std::string json_of_request(const FrameRequest& request, std::optional<int64_t> seq);
 std::string json_of_picture(const Manifest& manifest);
+std::string json_of_limit(const LimitedBy& by);  // One member of the picture's.
 std::string json_of_events(const std::vector<Event>& events);
 inline std::string to_json_text(const Manifest& manifest) {
   return std::string(json_start(manifest.final)) + json_after_start(manifest);

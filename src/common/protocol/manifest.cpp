@@ -127,10 +127,12 @@ std::string json_of_request(const FrameRequest& request, std::optional<int64_t> 
   return text;
 }
 
+std::string json_of_limit(const LimitedBy& by) { return R"("limited_by":)" + dump(Json{{"cause", by.cause}}); }
+
 std::string json_of_picture(const Manifest& manifest) {
   std::string text = fmt::format(R"("rays":[{},{}])", manifest.rays().width, manifest.rays().height);
   text.reserve(20 * manifest.ids.size());
-  if (const auto& by = manifest.limited_by) text += R"(,"limited_by":)" + dump(Json{{"cause", by->cause}});
+  if (const auto& by = manifest.limited_by) text += ',' + json_of_limit(*by);
   append_list(text += R"(,"blocks":{"id":)", manifest.ids, IntegerPrinter());
   append_list(text += R"(,"score":)", manifest.scores, ScorePrinter());
   append_list(text += R"(,"level":)", manifest.levels, IntegerPrinter());

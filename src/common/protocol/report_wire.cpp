@@ -34,6 +34,10 @@ const LargeBricks& or_none(const std::shared_ptr<const LargeBricks>& bricks) {
   return bricks ? *bricks : none;
 }
 
+std::optional<uint64_t> orders_taken(const wire::Load& load) {
+  return load.has_orders_taken() ? std::optional(load.orders_taken()) : std::nullopt;
+}
+
 uint64_t stamp_of(Time time) { return time.time_since_epoch() / std::chrono::microseconds(1); }
 
 }  // namespace
@@ -75,7 +79,8 @@ std::vector<wire::Report> to_reports(std::vector<TaskResult> results, const wire
 HolderNews from_wire(wire::Report report) {
   HolderNews news{.load = from_wire(report.load()),
                   .sent = std::chrono::microseconds(report.sent_us()),
-                  .went_first = report.urgent()};
+                  .went_first = report.urgent(),
+                  .orders_taken = orders_taken(report.load())};
   news.results.reserve(report.results_size());
   for (wire::TaskResult& result : *report.mutable_results()) news.results.push_back(from_wire(std::move(result)));
   return news;
@@ -87,7 +92,10 @@ wire::Load to_heartbeat(wire::Load load, Time now) {
 }
 
 HolderNews from_heartbeat(const wire::Load& load) {
-  return {.load = from_wire(load), .sent = std::chrono::microseconds(load.sent_us()), .went_first = true};
+  return {.load = from_wire(load),
+          .sent = std::chrono::microseconds(load.sent_us()),
+          .went_first = true,
+          .orders_taken = orders_taken(load)};
 }
 
 }  // namespace dlvr

@@ -27,10 +27,14 @@ struct HolderNews {
   HolderLoad load;  // Without its bricks.
   std::shared_ptr<const LargeBricks> bricks;
   std::vector<TaskResult> results;
-  std::chrono::microseconds sent{};  // By the holder's clock.
-  bool went_first = false;           // It waited behind no detail on its holder.
+  std::chrono::microseconds sent{};      // By the holder's clock.
+  bool went_first = false;               // It waited behind no detail on its holder.
+  std::optional<uint64_t> orders_taken;  // On this connection, by then.
   Time read;  // When it came off the socket. The wait for a busy loop comes later, and says nothing of the link.
 };
+
+// To take back a task's unsent answers by. It is never 0.
+constexpr uint64_t answer_tag(FrameId frame, TaskId task) { return uint64_t{1} << 63 | frame << 32 | task; }
 
 // Small results share a report. A large one has its own, so that it can be taken back while it waits for the link.
 std::vector<wire::Report> to_reports(std::vector<TaskResult> results, const wire::Load& load, Time now);

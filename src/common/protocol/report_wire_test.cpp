@@ -47,5 +47,10 @@ TEST(Reports, SmallResultsShareOneAndAllKeepTheirOrder) {
   EXPECT_EQ(tasks, (std::vector<std::vector<TaskId>>{{0, 1}, {2}, {3, 4}}));
 }
 
+TEST(AnswerTags, OfAFramesLatePassesAreNotThoseOfTheNextFrame) {
+  for (TaskId pass = 0; pass < 100; ++pass) EXPECT_NE(answer_tag(7, pass << 22), answer_tag(8, 0));
+  EXPECT_NE(answer_tag(0, 0), 0);
+}
+
 }  // namespace
 }  // namespace dlvr

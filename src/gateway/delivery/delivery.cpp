@@ -204,6 +204,12 @@ bool Delivery::put(FrameId id, Png png, const Source& source, Time now) {
     reserve(frame, png.bytes);
     return false;
   }
+  // Before its own deadline, only time that has really passed counts. Its link may be far wider than it has seemed.
+  if (const Time sure = now + (now - source.taken);
+      source.has_timeouts && source.is_anothers && sure < frame.ticket.due - kStallAllowance) {
+    reserve(frame, png.bytes);
+    if (sure + Outlet::kOverlap < drawing_deadline(id)) return false;
+  }
   if (frame.kept && png.bytes > frame.kept->bytes && !make_room(id, png.bytes, now)) return false;
   if (!source.is_sketch || png.bytes > frame.bytes)
     outlet_.reserve(frame.ticket, slot_for(frame, frame.bytes = png.bytes));

@@ -37,6 +37,7 @@ class Delivery {
     bool is_sketch = false;
     Time taken;
     bool has_timeouts = false;  // Of work that was still out, which are true only if the frame's time had run out.
+    bool is_anothers = false;   // It was taken at another frame's deadline.
   };
 
   // What the frames of one user, and of all users, may hold in partial images.

@@ -16,6 +16,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kIdleTick = 100ms;
+// A longer one was measured behind a queue.
+constexpr Duration kLongestRoundTrip = 400ms;
 
 int thread_count(int most) { return std::clamp<int>(usable_cores(), 2, most); }
 
@@ -64,7 +66,7 @@ void FrameService::watch_fleet() {
   fleet_.on_connect([this](const FleetMember& member) {
     note_standing(member);
     for (const auto& message : std::exchange(lines_[member.id].waiting, {}))
-      member.connection->send(*message, Lane::frame);
+      write(member.id, *member.connection, *message);
   });
   fleet_.on_disconnect([this, &model](const FleetMember& member) {
     model.set_holder(member.id, member.name, Standing::failed, member.round_trip);
@@ -116,6 +118,9 @@ void FrameService::take_news(const FleetMember& from, HolderNews& news) {
   model.note_load(from.id, news.load, std::move(news.bricks), now);
   model.holders()[from.id].round_trip = from.round_trip;
   const Duration delay = lines_[from.id].transit.delay_of(news.sent, news.read);
+  lines_[from.id].receipts.note_taken(news.orders_taken.value_or(UINT64_MAX),
+                                      news.read - std::min(from.round_trip, kLongestRoundTrip));
+  note_receipts(from.id);
   if (news.went_first) model.link.note_queue(from.id, delay, now);
   for (TaskResult& result : news.results) {
     model.link.note_answer(from.id, result.packed.size(), delay, now);
@@ -146,6 +151,9 @@ void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& ti
 void FrameService::order(HolderId holder, const Order& order) {
   const std::optional<Order> with_tickets = loan_desk_.with_tickets(holder, order);
   const wire::Order message = lines_[holder].encoder.encode(with_tickets ? *with_tickets : order);
+  lines_[holder].receipts.note_ordered(order.reads_ahead ? Clock::now()
+                                                         : scheduler_.fleet().holders()[holder].last_booked);
+  note_receipts(holder);
   send(holder, message, message.view().transfer().points_size() * sizeof(double));
 }
 
@@ -162,11 +170,34 @@ void FrameService::send(HolderId holder, const Message& message, size_t paced_by
   const FleetMember* member = fleet_.find(holder);
   if (member && member->connection) {
     const Duration on_link = from_seconds(paced_bytes / scheduler_.fleet().link.bytes_per_s());
-    if (!pacer_.holds(holder, on_link)) return member->connection->send(message, Lane::frame);
-    return pacer_.add(holder, on_link, [to = member->connection, message] { to->send(message, Lane::frame); });
+    if (!pacer_.holds(holder, on_link)) return write(holder, *member->connection, message);
+    return pacer_.add(holder, on_link,
+                      [this, holder, to = member->connection, message] { write(holder, *to, message); });
   }
   if (member && member->is_being_dialled()) return lines_[holder].waiting.push_back(std::make_unique<Message>(message));
   lines_[holder] = {};
+}
+
+void FrameService::write(HolderId holder, Connection& to, const Protobuf& message) {
+  to.send(message, Lane::frame);
+  if (!dynamic_cast<const wire::Order*>(&message)) return;
+  lines_[holder].receipts.note_written();
+  note_receipts(holder);
+}
+
+void FrameService::note_receipts(HolderId holder) {
+  scheduler_.fleet().holders()[holder].lacks_orders_from = lines_[holder].receipts.lacking_from();
+}
+
+// On a narrow link even heartbeats wait. A holder whose other bytes come has not stalled, so its silence excuses
+// nothing.
+void FrameService::note_missing_receipts() {
+  for (size_t id = 0; id < lines_.size(); ++id) {
+    const FleetMember* member = lines_[id].receipts.is_awaited() ? fleet_.find(static_cast<HolderId>(id)) : nullptr;
+    if (!member || !member->connection) continue;
+    lines_[id].receipts.note_taken(0, member->connection->last_heard() - 2 * kHeartbeat - kLongestRoundTrip);
+    note_receipts(member->id);
+  }
 }
 
 void FrameService::compose(FrameId frame, Picture picture) {
@@ -184,6 +215,7 @@ Async<> FrameService::keep_ticking() {
       const Duration before = std::exchange(used, cpu_time(CLOCK_THREAD_CPUTIME_ID));
       scheduler_.fleet().loop.note_busy(to_seconds(used - before));
       measured = Clock::now();
+      note_missing_receipts();
     }
     tick_timer_.expires_after(scheduler_.frame_count() ? Scheduler::kTick : kIdleTick);
     co_await tick_timer_.async_wait(asio::as_tuple(asio::use_awaitable));

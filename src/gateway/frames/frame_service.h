@@ -9,6 +9,7 @@
 #include "gateway/frames/link_probe.h"
 #include "gateway/frames/loan_desk.h"
 #include "gateway/frames/order_pacer.h"
+#include "gateway/frames/order_receipts.h"
 #include "gateway/frames/reader_ahead.h"
 #include "gateway/schedule/scheduler.h"
 #include "gateway/sharing/shared_frames.h"
@@ -31,6 +32,7 @@ class FrameService : public FrameSource, private SchedulerHost {
   struct Line {
     OrderEncoder encoder;
     TransitMeter transit;
+    OrderReceipts receipts;
     std::vector<std::unique_ptr<Protobuf>> waiting;  // For a new holder's first dial to end.
   };
 
@@ -46,6 +48,9 @@ class FrameService : public FrameSource, private SchedulerHost {
   void take_result(const FleetMember& from, TaskResult result);
   template <class Message>
   void send(HolderId holder, const Message& message, size_t paced_bytes = 0);
+  void write(HolderId holder, Connection& to, const Protobuf& message);
+  void note_receipts(HolderId holder);
+  void note_missing_receipts();
   Async<> keep_ticking();
 
   Node& node_;

@@ -45,7 +45,8 @@ struct HolderModel {
   Backlog processor, disk, link;
   std::array<double, 2> usual_wait_s{};  // Of the last few seconds, by kHolders and kDisks.
   Time last_booked, last_heard;
-  std::array<Style, 16> styles{};  // The last that it was sent, as many as a connection keeps.
+  Time lacks_orders_from = Time::max();  // What was booked then or later is known not to have reached it.
+  std::array<Style, 16> styles{};        // The last that it was sent, as many as a connection keeps.
   KnownBricks bricks;
 
   bool has_style(Style style) const { return std::ranges::count(styles, style) > 0; }

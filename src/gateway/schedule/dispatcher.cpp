@@ -61,6 +61,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
                          task.effort, task.bytes, is_first, is_early});
     fleet_.link.expect(task.priority, task.bytes);
     attempts_.back().borrows = !task.lenders.empty();
+    attempts_.back().borrows_voxels = !share.lenders.empty();
     attempts_.back().is_hopeless = share.is_hopeless(task.time_left, fleet_.tuning);
     attempts_.back().region = task.region;
     attempts_.back().has_lost_colours = !task.region && has_lost_colours(drawing.estimate.piece);
@@ -164,6 +165,16 @@ bool Dispatcher::has_lost_colours(const Piece& piece) const {
   });
 }
 
+bool Dispatcher::has_voxels(const Attempt& attempt) const {
+  if (!attempt.borrows_voxels || attempt.part_seen > 0) return true;
+  const TimestepFacts& facts = *frame_.timestep.facts;
+  const PieceEstimate& estimate = drawings_[attempt.drawing].estimate;
+  return std::ranges::all_of(ranked_view_.entries(estimate.piece), [&](const RankedView::Entry& entry) {
+    const BrickKey key = brick_around(facts.key, facts.geometry, entry.at, 0, estimate.cuts.level(entry.rank));
+    return std::ranges::count(fleet_.loans.copies_of(tag_of(key)), attempt.holder, &LoanDirectory::Copy::holder) > 0;
+  });
+}
+
 std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Time now) {
   if (!has_ordered(result.task)) return std::nullopt;
   Attempt& attempt = attempts_[result.task - first_task_];
@@ -196,7 +207,8 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
     if (attempt.is_early && attempt.priority < Priority::background)
       fleet_.prices.note_declined(attempt.effort / assigner_.capacity(), fleet_.tuning);
     const Excuse excuse = attempt.is_early && !attempt.is_hopeless ? Excuse::early : excuse_of_running(attempt);
-    drawing.failures.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority, excuse});
+    if (has_voxels(attempt))
+      drawing.failures.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority, excuse});
     end(attempt);
   } else if (result.kind != ResultKind::progress) {
     note_absent(attempt, std::move(result.lacking), now);
@@ -240,7 +252,8 @@ std::vector<DrawingId> Dispatcher::lose(HolderId holder, Time now) {
   for (size_t id = 0; id < attempts_.size(); ++id) {
     const Attempt& attempt = attempts_[id];
     if (attempt.holder != holder || !attempt.owed) continue;
-    drawings_[attempt.drawing].failures.push_back({EventKind::failure, holder, attempt.sent, now});
+    if (has_voxels(attempt))
+      drawings_[attempt.drawing].failures.push_back({EventKind::failure, holder, attempt.sent, now});
     changed.push_back(attempt.drawing);
     cancel(id);
   }
@@ -292,7 +305,8 @@ std::vector<Event> Dispatcher::events(DrawingId id, Time now) const {
   std::vector<TaskFailure> failures = drawing.failures;
   for (const size_t n : drawing.attempts) {
     const Attempt& attempt = attempts_[n];
-    if (!attempt.owed) continue;
+    const bool has_arrived = attempt.sent < fleet_.holders()[attempt.holder].lacks_orders_from;
+    if (!attempt.owed || !has_arrived || !has_voxels(attempt)) continue;
     failures.push_back(
         {EventKind::timeout, attempt.holder, attempt.sent, now, attempt.priority, excuse_of_running(attempt)});
   }

@@ -62,7 +62,8 @@ struct Attempt {
   double part = 0, effort = 0, bytes = 0;
   bool is_first = false, is_early = false;  // The second, if it is due before the frame's time is up.
   double part_seen = 0, effort_seen = 0, bytes_seen = 0;
-  bool borrows = false, is_hopeless = false;
+  bool borrows = false, borrows_voxels = false;  // The first, if only its colours too.
+  bool is_hopeless = false;
   bool is_doubted = false;  // It can no longer be counted on.
   Level region = 0;         // As in Task.
   bool has_lost_colours = false;
@@ -119,6 +120,8 @@ class Dispatcher {
   StripeMask left_by(DrawingId id, bool counts_doubted) const;
   // Whether all the holders of some block's colours have failed.
   bool has_lost_colours(const Piece& piece) const;
+  // Whether its holder has, or has borrowed, the voxels that it was to draw.
+  bool has_voxels(const Attempt& attempt) const;
   void note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now);
   void end(Attempt& attempt);
   void cancel(size_t attempt);

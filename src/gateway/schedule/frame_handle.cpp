@@ -31,6 +31,14 @@ std::set<std::string> FrameHandle::failed_holders() const {
   return names;
 }
 
+std::function<LimitedBy()> FrameHandle::limit_on(const Picture& picture) const {
+  return [&scheduler = scheduler_, id = frame_.id, grid = picture.cuts.grid,
+          has_events = !picture.manifest.events.empty(), as_drawn = picture.manifest.limited_by.value()] {
+    const Scheduler::Frame* frame = scheduler.find(id);
+    return frame && frame->work && !has_events ? frame->work->limited_by({}, grid) : as_drawn;
+  };
+}
+
 bool FrameHandle::keep_place(const RankedView& ranked_view, Time now) {
   const RayGrid grid = frame_.request.needs_every_ray() ? 0 : ranked_view.sparsest_grid();
   const Duration lacking = scheduler_.delivery_.admit(frame_.id, ranked_view.ranking(), 0, grid, {}, now);
@@ -45,6 +53,7 @@ bool FrameHandle::refuse(Time now) {
 bool FrameHandle::give(const GivenPicture& given, Png png, Time now) {
   Delivery& delivery = scheduler_.delivery_;
   Delivery::Source source = given.source;
+  source.is_anothers = true;
   if (!source.has_timeouts) source.taken = now - given.composing;
   if (!delivery.has_png(frame_.id) && !delivery.make_room(frame_.id, png.bytes, now)) return false;
   if (!delivery.put(frame_.id, std::move(png), source, now)) return false;

@@ -37,6 +37,8 @@ class FrameHandle {
   // Whether any block in view has no holder left.
   bool has_lost_blocks(const Ranking& ranking) const;
   std::set<std::string> failed_holders() const;
+  // Tells, whenever it is called, what keeps this frame from a better picture. It outlasts the handle.
+  std::function<LimitedBy()> limit_on(const Picture& picture) const;
 
   // Reserves its place on the way out, or refuses it. Gives false if it has done that.
   bool keep_place(const RankedView& ranked_view, Time now);

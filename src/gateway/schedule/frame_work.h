@@ -52,6 +52,8 @@ class FrameWork {
   void adopt(const Picture& picture, Time now);
   // Whether no better picture will come.
   bool is_over() const;
+  // What keeps it from a better picture than this one.
+  LimitedBy limited_by(const Manifest& manifest, RayGrid grid) const;
 
   Overdue overdue() const;
   Overdue overdue_of_sketch() const { return sketch_ ? sketch_->overdue() : Overdue(); }
@@ -80,7 +82,6 @@ class FrameWork {
   bool is_better(const Picture& picture, const std::optional<Shown>& than) const;
   bool is_worth_drawing(const Cuts& cuts, const Shown& shown) const;
   Picture hand_over(Picture picture, bool is_sketch);
-  LimitedBy limited_by(const Manifest& manifest, RayGrid grid) const;
 
   PassContext frame_;
   const SchedulePolicy& policy_;

@@ -260,7 +260,9 @@ void Scheduler::composed(FrameId id, Png png, Time now) {
   Frame* frame = find(id);
   if (!frame) return;
   const double ray_error = png.ray_error;
-  const bool is_kept = delivery_.put(id, std::move(png), frame->composing, now);
+  // A frame that draws for others goes on for those whose time is not yet up.
+  const bool draws_on = frame->times.last_joined && frame->composing.has_timeouts;
+  const bool is_kept = !draws_on && delivery_.put(id, std::move(png), frame->composing, now);
   frame->work->note_png(is_kept, ray_error, now);
   Stream& stream = streams_.at(frame->stream);
   stream.last_view = frame->request.view;

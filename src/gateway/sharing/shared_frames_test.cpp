@@ -196,6 +196,41 @@ TEST_F(Sharers, ALongerLimitGoesOnFromTheRecentPictureAndTheSameLimitDoesNot) {
   for (const SentTask& task : std::span(sent).subspan(before)) EXPECT_EQ(task.task.priority, Priority::background);
 }
 
+TEST_F(Sharers, ARecentPictureSaysWhatLimitsTheRequestThatGetsIt) {
+  add_test_holders(scheduler.fleet(), 1e6);
+  const Client& first = ask();
+  run(3s, all_draw);
+  ASSERT_EQ(first.last().limited_by.value().cause, "limit");
+  for (int task = 0; task < 10'000; ++task) {
+    scheduler.fleet().loop.open(Priority::normal);
+    scheduler.fleet().loop.end(Priority::normal);
+  }
+  scheduler.fleet().loop.note_busy(1e5);
+  const Client& second = ask();
+  run(3s, all_draw);
+  EXPECT_EQ(frames_drawn(), 1);
+  EXPECT_EQ(second.last().limited_by.value().cause, "gateway");
+}
+
+TEST_F(Sharers, ALinkThatSeemsNarrowDoesNotEndAFollowersTimeAtAnothersDeadline) {
+  const BlockId stuck = ranked_view->ranking().front().id;
+  const Script script = only_draw([&](const SentTask& task) { return level_in(task, stuck) != 0; });
+  Client &first = connect(), &second = connect();
+  first.bytes_per_s = second.bytes_per_s = 625e3;
+  ask(first, 1);
+  run(100ms, none_answers);
+  ask(second, 1);
+  run(3s, script);
+  const auto end_of = [](const Client& client) {
+    EXPECT_THAT(client.last().events, testing::Not(IsEmpty()));
+    int last = 0;
+    for (const Event& event : client.last().events) last = std::max(last, event.ended_ms);
+    return last;
+  };
+  // Their PNG seems to need 165 ms. This holds if it needs little over half of that.
+  EXPECT_GE(std::min(end_of(first), end_of(second)), 1950 - 2 * 95);
+}
+
 TEST_F(Sharers, TheWorkOutlivesTheClientThatBeganIt) {
   Client &first = ask(), &second = ask();
   run(100ms, only_sketches);

@@ -76,14 +76,18 @@ std::optional<Png> SharedPicture::png_for(const FrameHandle& frame, Time joined)
   if (!events) return std::nullopt;
   if (std::exchange(names_its_request_, false)) {
     auto parts = std::make_shared<PngParts>(*parts_);
-    parts->manifest = DeflatedText(json_of_picture(given_.picture.manifest) + '}');
+    Manifest common = given_.picture.manifest;
+    common.limited_by.reset();
+    parts->manifest = DeflatedText(json_of_picture(common) + '}');
     parts_ = std::move(parts);
   }
   std::string own = json_of_request(frame.request(), frame.seq()) + ',' + json_of_events(*events) + ',';
   const size_t bytes = parts_->bytes() + own.size();
-  return Png{bytes, [parts = parts_, own = std::move(own)](bool final) {
-               return parts->assemble(std::string(json_start(final)) + own);
-             }};
+  auto limit = given_.has_full_detail() ? nullptr : frame.limit_on(given_.picture);
+  return Png{
+      bytes, [parts = parts_, own = std::move(own), limit = std::move(limit)](bool final) {
+        return parts->assemble(std::string(json_start(final)) + own + (limit ? json_of_limit(limit()) + ',' : ""));
+      }};
 }
 
 }  // namespace dlvr

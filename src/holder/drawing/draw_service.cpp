@@ -26,9 +26,6 @@ constexpr Duration kReviewPausePerTask = std::chrono::microseconds(20),
 // A connection stays in `gateways_` until its work is cancelled, so its address is not used again before that.
 Requester requester_of(const ConnectionPtr& connection) { return reinterpret_cast<uintptr_t>(connection.get()); }
 
-// Unique enough to take back a task's unsent answers by.
-SendTag tag_of(FrameId frame, TaskId task) { return (frame << 24) + task + 1; }
-
 // The holder's own record, which manifests' events can be held against. A task's time is what the gateway could
 // have expected of an idle holder.
 void log_tasks(const std::string& gateway, const Order& order, const HolderLoad& load) {
@@ -93,7 +90,7 @@ void DrawService::tell_load(Gateway& gateway, const Told& told) {
   tell_bricks(gateway, told);
   const bool is_due = gateway.last_told >= gateway.read_costs_due;
   if (is_due) gateway.read_costs_due = gateway.last_told + kReadCostsLast;
-  gateway.connection->send(to_heartbeat(is_due ? told.whole : told.load, gateway.last_told));
+  gateway.connection->send(to_heartbeat(gateway.with_receipt(is_due ? told.whole : told.load), gateway.last_told));
 }
 
 HolderLoad DrawService::load() {
@@ -161,6 +158,7 @@ void DrawService::take_order(const ConnectionPtr& from, const wire::Order& messa
   const auto gateway = gateways_.find(requester_of(from));
   if (gateway == gateways_.end()) return;
   shared_cores_.note_drawing(Clock::now());
+  ++gateway->second.orders_taken;
   Order order = gateway->second.decoder.decode(message);
   if (spdlog::should_log(spdlog::level::debug)) log_tasks(from->peer().name, order, load());
   uplink_.make_way();
@@ -204,7 +202,7 @@ void DrawService::cancel(const ConnectionPtr& from, const wire::Cancel& message)
   const std::span<const TaskId> tasks(message.tasks().data(), message.tasks_size());
   draw_threads_.with_queue([&](DrawQueue& queue) { queue.cancel(requester_of(from), message.frame(), tasks); });
   if (from->unsent_frame_bytes() == 0) return;
-  for (const TaskId task : tasks) from->drop_unsent(tag_of(message.frame(), task));
+  for (const TaskId task : tasks) from->drop_unsent(answer_tag(message.frame(), task));
 }
 
 // Sketches are drawn from the largest regions. If not all fit, holders should not all keep the same ones.
@@ -259,9 +257,10 @@ void DrawService::send_answers() {
     const auto [requester, lane] = way;
     Gateway& gateway = gateways_.at(requester);
     tell_bricks(gateway, told);
-    for (wire::Report& report : to_reports(std::move(own), told.load, Clock::now())) {
+    for (wire::Report& report : to_reports(std::move(own), gateway.with_receipt(told.load), Clock::now())) {
       report.set_urgent(lane == Lane::urgent);
-      const SendTag tag = report.results_size() == 1 ? tag_of(report.results(0).frame(), report.results(0).task()) : 0;
+      const SendTag tag =
+          report.results_size() == 1 ? answer_tag(report.results(0).frame(), report.results(0).task()) : 0;
       gateway.connection->send(report, lane, {}, tag);
     }
   }

@@ -33,6 +33,12 @@ class DrawService {
     Time last_told;
     BrickLists bricks;
     Time read_costs_due;
+    uint64_t orders_taken = 0;
+
+    wire::Load with_receipt(wire::Load load) const {
+      load.set_orders_taken(orders_taken);
+      return load;
+    }
   };
 
   // A load as it is sent.

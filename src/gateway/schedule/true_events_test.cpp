@@ -1,0 +1,46 @@
+// An event names only work that its holder got, of voxels that it had.
+#include "gateway/schedule/test_stage.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+using TrueEvents = ScriptedScheduler;
+
+TEST_F(TrueEvents, NoTimeoutNamesAnOrderThatIsKnownNotToHaveArrived) {
+  request(std::nullopt);
+  run_for(50ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
+  const SentTask stuck = open_tasks().at(0);
+  const BlockId block = timestep.facts->geometry.block_id(stuck.task.blocks.low);
+  scheduler.fleet().holders()[stuck.holder].lacks_orders_from = kTestStart;
+  const Manifest& manifest = run_to_end(only_draw(
+      [&](const SentTask& task) { return task.holder != stuck.holder && level_in(task, block) != stuck.finest(); }));
+  EXPECT_THAT(manifest.levels, testing::Not(testing::Contains(kMissing)));
+  EXPECT_THAT(manifest.events, testing::Not(testing::IsEmpty()));
+  for (const Event& event : manifest.events) EXPECT_NE(event.holder, scheduler.fleet().name(stuck.holder));
+}
+
+TEST_F(TrueEvents, AFailedLoanIsNoTimeoutOfItsBorrower) {
+  timestep = test_timestep(256);
+  const RankedBlock block{.score = 1,
+                          .error = {0, 1e3, 2e3, 3e3},
+                          .effort = {3e7, 1e6, 1e5, 1e4},
+                          .pixels = 500,
+                          .seen = 0.001,
+                          .end_stripe = 40};
+  ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, Ranking{block});
+  for (HolderId id = 0; id < kTestHolders; ++id) scheduler.fleet().loans.add_lender(id);
+  request(std::nullopt);
+  const Manifest& manifest = run_to_end([](const SentTask& task) -> std::optional<ResultKind> {
+    if (task.finest() > 0) return ResultKind::drawn;
+    return task.task.lenders.empty() || task.holder % 2 ? std::nullopt : std::optional(ResultKind::declined);
+  });
+  ASSERT_TRUE(std::ranges::any_of(sent, &SentTask::declined));
+  EXPECT_THAT(manifest.events, testing::Not(testing::IsEmpty()));
+  for (const Event& event : manifest.events)
+    EXPECT_TRUE(is_home(std::stoi(event.holder.substr(1)), event.blocks.front())) << event.holder;
+}
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,43 @@
+"""A manifest's events are held against what the holders really got."""
+
+from __future__ import annotations
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import Answer, StartCluster, manifest_of, wait_for
+
+VIEW = {"dataset": "nova", "width": 4, "limit_ms": 2000}
+
+pytestmark = [pytest.mark.no_sharing, pytest.mark.timed]
+
+
+def test_no_timeout_names_orders_that_a_narrow_link_has_held_up(start_cluster: StartCluster) -> None:
+    """They wait behind other frames' colours, which need 0.8 s each to reach a holder."""
+    cluster = start_cluster("--link-mbit", 1000, "--set", "log_level=debug", holders=3)
+    cluster.run("synth", "--dataset", "nova", "--shape", 16, "--block", 16, "--timesteps", 2)
+    for holder in cluster.holders:
+        holder.config_file.write_text(re.sub(r"link_mbit = 1000.*", "link_mbit = 0.4", holder.config_file.read_text()))
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda holder: holder.restart(), cluster.holders))
+    wait_for(lambda: all(holder.metrics()["dlvr_holder_link_bytes_per_second"] for holder in cluster.holders), "links")
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_ready"] == 3, "the holders to return")
+
+    def draw_in_new_colours(number: int) -> None:
+        points = [[1.01**n, n / 1031, number / 31, 0.5, 0.1] for n in range(1024)]
+        cluster.call("POST", "/v1/frames", VIEW | {"transfer": {"scale": "log", "unit_length": 16, "points": points}})
+
+    def admitted_frame() -> Answer | None:
+        before = cluster.gateways[0].metrics()["dlvr_effort_ordered"]
+        answer = cluster.call("POST", "/v1/frames", VIEW | {"timestep": 1})
+        return answer if cluster.gateways[0].metrics()["dlvr_effort_ordered"] > before else None
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(draw_in_new_colours, range(16)))
+    answer = wait_for(admitted_frame, "a frame to be admitted")
+    reached = {holder.id for holder in cluster.holders if "timestep 1:" in holder.log.read_text()}
+    assert len(reached) < 3
+    events = [] if answer.status == 503 else manifest_of(answer.body)["events"]
+    assert {event["holder"] for event in events if event["kind"] == "timeout"} <= reached, events
