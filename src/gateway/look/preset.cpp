@@ -95,9 +95,29 @@ std::vector<Knot> knots_of(const JsonField& field, size_t most, bool is_log) {
   return knots;
 }
 
-// The knots around a position from 0 to 1, and how far it lies between them.
-std::tuple<Knot, Knot, double> stretch_at(const std::vector<Knot>& knots, double position) {
-  const double value = std::lerp(knots.front().value, knots.back().value, position);
+// Lays knots' values over the positions from 0 to 1.
+struct Ruler {
+  double low, high;
+  bool by_ratio = false;
+
+  double value_at(double position) const {
+    return by_ratio ? std::min(low * std::pow(high / low, position), high) : std::lerp(low, high, position);
+  }
+  double position_of(double value) const {
+    return by_ratio ? std::log(value / low) / std::log(high / low) : (value - low) / (high - low);
+  }
+};
+
+// A preset that was saved on a log scale need not say so. Even steps would pass over its low decades.
+bool crowd_at_low_end(const std::vector<Knot>& knots) {
+  const double low = knots.front().value, step = (knots.back().value - low) / (Colormap::kMostColours - 1);
+  return low > 0 &&
+         std::ranges::any_of(knots, [&](const Knot& knot) { return knot.value > 1.5 * low && knot.value < step; });
+}
+
+// The knots around a value, and how far it lies between them.
+std::tuple<Knot, Knot, double> stretch_at(const std::vector<Knot>& knots, double value) {
+  value = std::clamp(value, knots.front().value, knots.back().value);
   const auto to = value > knots.front().value ? std::ranges::lower_bound(knots, value, {}, &Knot::value)
                                               : std::ranges::upper_bound(knots, value, {}, &Knot::value);
   return {to[-1], *to, (value - to[-1].value) / (to->value - to[-1].value)};
@@ -113,12 +133,12 @@ ColourSpace space_of(const JsonField& preset) {
 }
 
 // Each colour is a point of the transfer function, and points cost time, so it takes the fewest that are true enough.
-std::string colormap_of(const std::vector<Knot>& knots, ColourSpace space) {
+std::string colormap_of(const std::vector<Knot>& knots, ColourSpace space, const Ruler& ruler) {
   constexpr int kSteps = Colormap::kMostColours - 1;
   constexpr double kTolerance = 1.0 / 255;
   std::vector<Rgb> colours;
   for (int n = 0; n <= kSteps; ++n) {
-    const auto [from, to, share] = stretch_at(knots, static_cast<double>(n) / kSteps);
+    const auto [from, to, share] = stretch_at(knots, ruler.value_at(static_cast<double>(n) / kSteps));
     colours.push_back(mix_in(space, from.numbers, to.numbers, share));
   }
   const auto is_enough = [&](int stride) {
@@ -175,25 +195,26 @@ Curve simplified(const Curve& fine) {
   return curve;
 }
 
-// Like ParaView, it lays the opacities over the whole range, whatever the colours' values are.
-Curve curve_of(const std::vector<Knot>& knots) {
+Curve curve_of(const std::vector<Knot>& knots, const Ruler& ruler) {
   constexpr int kSamples = 48;
   constexpr double kCliff = 1e-6;
-  const double low = knots.front().value, span = knots.back().value - low;
-  Curve fine;
+  const auto opacity_at = [&](double value) { return std::apply(opacity_between, stretch_at(knots, value)); };
+  Curve fine{{0, ruler.low > knots.front().value ? opacity_at(ruler.low) : knots.front().numbers[0]}};
   for (size_t n = 1; n < knots.size(); ++n) {
     const Knot &from = knots[n - 1], &to = knots[n];
     std::vector<double> shares{kCliff, from.numbers[1] * (1 - kCliff), from.numbers[1], 0, 1};
-    for (int k = 1; k < kSamples && from.numbers[2] > 0; ++k) {
+    for (int k = 1; k < kSamples && (from.numbers[2] > 0 || ruler.by_ratio); ++k) {
       for (const double end : {0.0, 1.0})
         shares.push_back(std::lerp(from.numbers[1], end, static_cast<double>(k) / kSamples));
     }
     std::ranges::sort(shares);
     for (const double share : shares) {
-      const double position = (std::lerp(from.value, to.value, share) - low) / span;
-      if (fine.empty() || position > fine.back()[0]) fine.push_back({position, opacity_between(from, to, share)});
+      const double position = ruler.position_of(std::lerp(from.value, to.value, share));
+      if (position > fine.back()[0] && position <= 1) fine.push_back({position, opacity_between(from, to, share)});
     }
   }
+  if (fine.back()[0] < 1)
+    fine.push_back({1, ruler.high < knots.back().value ? opacity_at(ruler.high) : knots.back().numbers[0]});
   return simplified(fine);
 }
 
@@ -209,11 +230,16 @@ Json style_of_preset(std::string_view file, const std::string& name, bool keeps_
   const auto log = preset.find("UseLogScale");
   const bool is_log = log && (log->json() == true || log->json() == 1);
   const std::vector<Knot> colours = knots_of(preset["RGBPoints"], file.size(), is_log);
-  Json style = {{"colormap", colormap_of(colours, space_of(preset))}};
-  if (const auto opacities = preset.find("Points"))
-    style["curve"] = curve_of(knots_of(*opacities, kMostOpacities, is_log));
+  const Ruler ruler{colours.front().value, colours.back().value, !is_log && crowd_at_low_end(colours)};
+  Json style = {{"colormap", colormap_of(colours, space_of(preset), ruler)}};
+  if (const auto points = preset.find("Points")) {
+    // As in ParaView, colours and opacities that are laid over the data's range each span all of it.
+    const std::vector<Knot> opacities = knots_of(*points, kMostOpacities, is_log);
+    const Ruler own{opacities.front().value, opacities.back().value, ruler.by_ratio && opacities.front().value > 0};
+    style["curve"] = curve_of(opacities, keeps_range ? ruler : own);
+  }
   if (!keeps_range) return style;
-  style["scale"] = is_log ? "log" : "linear";
+  style["scale"] = is_log || ruler.by_ratio ? "log" : "linear";
   for (const Knot& end : {colours.front(), colours.back()})
     style["range"].push_back(is_log ? std::pow(10, end.value) : end.value);
   return style;
