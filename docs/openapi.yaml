@@ -734,9 +734,11 @@ components:
             offset: {type: number}
             flipped: {enum: ["", x, y, z, xy, xz, yz, xyz]}
             transposed: {type: boolean}
+            axes: {enum: [zyx, xyz, yxz, yzx, xzy, zxy]}
+            field_is_stated: {type: boolean, writeOnly: true, description: "The array is of the dataset's field, whatever its name."}
             turned_by_file: {type: boolean}
             fills: {type: array, items: {type: number}, maxItems: 65536}
-        beside: {type: string, description: "A dataset whose holders it shares, and whose grid and times it has by default."}
+        beside: {type: string, description: "A dataset whose holders it shares, and whose grid and times it has by default. A time of null is then that one's."}
         expression: {type: string, description: What it is derived as.}
         inputs: {type: array, items: {type: string}, description: The ids of that expression's datasets.}
         id: {type: string, readOnly: true}

@@ -147,7 +147,7 @@ def _add_ingest(commands: Any) -> None:
     add("--axes", choices=ORDERS, help="the array's axes in order (default: as they are named, or zyx)")
     add("--fill", type=float, action="append", default=[], help="a stored value that means no data")
     add("--sparse", action="store_true", help="parts that seem never to have been written are a true background")
-    add("--scale", type=nonzero, default=1.0, help="multiply the values by this, to bring them into float32's range")
+    add("--scale", type=nonzero, help="multiply the values by this, to bring them into float32's range")
     add("--offset", type=finite, help="then add this, to take away a background that hides small changes")
     add("--beside", help="keep it on this dataset's holders, and take that one's grid and times by default")
     add("--join", action="store_true", help="files of one time are parts of one volume, placed by their coordinates")

@@ -7,6 +7,9 @@ import re
 
 _WORDS_OF_TIME = "t|time|timestep|step|it|iter|iteration|cycle|frame|snap|snapshot|dump|output"
 _LETTERS = "a-z\x80-\U0010ffff"
+_NO_WORD = re.compile(
+    r"((?:component|dust|fluid|level|material|phase|species|type)[_/]?\d+)|\de[-+]\d|[^/a-z]", re.IGNORECASE | re.ASCII
+)
 
 
 class FieldMatch(enum.IntEnum):
@@ -29,6 +32,12 @@ def _of_numbers(text: str, a: str, b: str) -> FieldMatch:
     if re.match(f"[{_LETTERS}]", text[-1].lower()):
         return FieldMatch.OTHER
     return FieldMatch.COUNTED if max(len(a), len(b)) > 1 else FieldMatch.UNCLEAR
+
+
+def is_same_group(a: str, b: str) -> bool:
+    """Numbers in the paths of groups count timesteps, unless they follow a word that says otherwise."""
+    ours, theirs = (_NO_WORD.sub(r"\1", path) for path in (a, b))
+    return not a or not b or ours == theirs
 
 
 def field_match_of(a: str, b: str) -> FieldMatch:

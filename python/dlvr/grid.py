@@ -11,6 +11,7 @@ import numpy as np
 import numpy.typing as npt
 
 from .errors import BadVolume
+from .units import metres
 
 # How far a coordinate may lie from an even grid, in steps.
 TOLERANCE = 0.01
@@ -31,18 +32,6 @@ _NAMES_BY_ROLE = {
 }
 # An array of such a name beside a field may be of another grid, or a survey's place on a map.
 _NAMES_OF_AXES_ONLY = {"x": r"n?x[uvw]|easting", "y": r"n?y[uvw]|northing", "z": r"n?z[uvw]|upward"}
-_PARSEC = 3.0856775814913674e16
-_METRES = {
-    **dict.fromkeys(("m", "meter", "meters", "metre", "metres"), 1.0),
-    "nm": 1e-9,
-    "um": 1e-6,
-    "mm": 1e-3,
-    "cm": 1e-2,
-    "km": 1e3,
-    "pc": _PARSEC,
-    "kpc": 1e3 * _PARSEC,
-    "Mpc": 1e6 * _PARSEC,
-}
 
 
 def role_of(name: str, *, is_axis: bool = True) -> str:
@@ -162,7 +151,8 @@ def _unit_factors(units: Sequence[str]) -> list[float] | None:
     plain = ["degrees" if unit.startswith("deg") else unit for unit in units]
     if len(set(plain) - {""}) <= 1:
         return [1.0] * len(units)
-    return [_METRES[unit] / _METRES[plain[0]] for unit in plain] if set(plain) <= _METRES.keys() else None
+    sizes = list(filter(None, map(metres, units)))
+    return [size / sizes[0] for size in sizes] if len(sizes) == len(units) else None
 
 
 def place(axes: Sequence[Axis], sizes: Sequence[int]) -> tuple[list[float], list[float]] | None:
@@ -186,7 +176,7 @@ def place(axes: Sequence[Axis], sizes: Sequence[int]) -> tuple[list[float], list
 def length_units(axes: Sequence[Axis]) -> str:
     """Those of what place() gives, if the axes agree on any."""
     units = [axis.extent.units for axis in axes if axis.extent and axis.extent.units]
-    return units[0] if len(set(units)) == 1 or (units and set(units) <= _METRES.keys()) else ""
+    return units[0] if len(set(units)) == 1 or (units and all(map(metres, units))) else ""
 
 
 def warn_of_no_scale() -> None:

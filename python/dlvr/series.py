@@ -7,12 +7,12 @@ import math
 import re
 import warnings
 from collections.abc import Sequence
-from dataclasses import replace
 from typing import TYPE_CHECKING
 
 from .errors import BadVolume
-from .field_match import FieldMatch, field_match_of
+from .field_match import FieldMatch, field_match_of, is_same_group
 from .quantities import in_units, units_of
+from .units import factor, respelled
 from .volume import Sliceable, Volume
 
 if TYPE_CHECKING:
@@ -25,20 +25,6 @@ _NUMBER = re.compile(r"(\d+(?:\.\d+)?)")
 _PART = re.compile(
     r"(?<![a-z])(?:cpu|rank|proc|processor|(?<=\.)grid|block|tile|patch|piece)[-_.=]?(\d+)", re.IGNORECASE
 )
-_SINCE_A_DATE = re.compile(
-    r"([a-z]*(?:second|minute|hour|day))s? since (\d{1,4})-(\d\d?)-(\d\d?)"
-    r"(?:[ T](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.0*)?)?)?)? ?(?:Z|UTC|\+00:?00)?",
-    re.IGNORECASE,
-)
-
-
-def _respelled(time_units: str) -> str:
-    """One spelling for "hours since 2020-01-01" and "hour since 2020-1-1T00:00:00Z", by the gateways' rule."""
-    date, _, calendar = time_units.partition(" (")
-    if not (parts := _SINCE_A_DATE.fullmatch(date)):
-        return time_units
-    unit, *numbers = parts.groups("0")
-    return "{}s since {}-{}-{} {}:{}:{}".format(unit.lower(), *map(int, numbers)) + calendar
 
 
 def _bare(stated: Json, volumes: Sequence[Volume]) -> Json:
@@ -53,11 +39,11 @@ def _bare(stated: Json, volumes: Sequence[Volume]) -> Json:
 
 
 def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Volume]:
-    """In the order of their own times, if they all have one. A `stated` spacing counts as each one's own."""
+    """In the order of their own times, if they all have one. What is `stated` holds for each."""
     place = {"spacing": stated["spacing"]} if stated.get("spacing") is not None else {}
-    volumes = [_placed(array, place) if isinstance(array, Volume) else Volume(array, **place) for array in timesteps]
+    volumes = [(it if isinstance(it, Volume) else Volume(it, **place)).restated(stated) for it in timesteps]
     times = [volume.time for volume in volumes if volume.time is not None]
-    units = {_respelled(volume.time_units): volume.time_units for volume in volumes}.values()
+    units = {respelled(volume.time_units): volume.time_units for volume in volumes}.values()
     if len(times) == len(volumes) and len(units) > 1 and "times" not in stated:
         raise BadVolume(f"the arrays count time differently, in {sorted(units)}. Give --times, or times=.")
     if "times" not in stated:
@@ -69,7 +55,9 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
         return volumes  # The user has given times that fall, as redshifts do.
     if "times" not in stated:
         return [volumes[n] for n in sorted(range(len(times)), key=times.__getitem__)]
-    if times not in (sorted(times), sorted(times, reverse=True)):
+    # Times that rise may be given as redshifts. But a run that is listed from its end must not be made to run forwards.
+    given = list(_bare(stated, volumes)["times"])
+    if times not in (sorted(times), sorted(times, reverse=given == sorted(given, reverse=True))):
         raise BadVolume(f"the arrays' own times, {times}, are out of order. List them in the order of time.")
     return volumes
 
@@ -92,13 +80,6 @@ def _require_other_moments(volumes: Sequence[Volume]) -> None:
         ours, theirs = _PART.split(earlier), _PART.split(later)
         if ours != theirs and ours[::2] == theirs[::2]:
             raise BadVolume(f"{earlier} and {later} are named like parts of one moment. {cure}")
-
-
-def _placed(volume: Volume, place: Json) -> Volume:
-    """The file's unit of length is that of its own spacing."""
-    if place and volume.has_files_length_units and volume.length_units:
-        return replace(volume, **place, length_units="")
-    return replace(volume, **place) if any(step < 0 for step in place.get("spacing", [])) else volume
 
 
 def _as_version(number: str) -> list[int]:
@@ -153,19 +134,25 @@ def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
                 f"one array is {named[0].field!r} and another {volume.field!r}, but a dataset is one field. If they "
                 "are the same, name it with --field, or field=."
             )
+    if strangers := [volume for volume in named if not is_same_group(volume.group, named[0].group)]:
+        raise BadVolume(
+            f"one array is in the group {named[0].group!r} and another in {strangers[0].group!r}, but a dataset is one "
+            "field. If they are the same, name it with --field, or field=."
+        )
     if others:
         warnings.warn(f"{named[0].field!r} and {others[0].field!r} are taken for timesteps of one field", stacklevel=1)
 
     first = volumes[0]
     for number, volume in enumerate(volumes):
-        is_scaled_alike = (volume.scale, volume.offset or 0) == (first.scale, first.offset or 0)
-        in_other_units = volume.stored_units and first.stored_units and volume.stored_units != first.stored_units
+        is_scaled_alike = (volume.total_scale, volume.offset or 0) == (first.total_scale, first.offset or 0)
+        in_other_units = bool(first.stored_units) and factor(volume.stored_units, first.stored_units) != 1
+        is_converted = all(it.scale == 1 and not it.offset for it in (volume, first))
         if is_scaled_alike and in_other_units:
             raise BadVolume(
-                f"array {number} is in {volume.stored_units}, but the first is in {first.stored_units}. Append it by "
-                "itself, with the --scale that converts it and the dataset's --units."
+                f"array {number} is in {volume.stored_units}, but the first is in {first.stored_units}. Give the "
+                "dataset's --units, or append it by itself, with those and the --scale that converts it."
             )
-        if not is_scaled_alike and not (in_other_units and stated.get("units", volume.units)):
+        if not (is_scaled_alike or is_converted or (in_other_units and stated.get("units", volume.units))):
             raise BadVolume(f"array {number} has another scale or offset than the first, but a dataset has one unit")
 
 
@@ -187,10 +174,11 @@ def _conversion(volumes: Sequence[Volume]) -> Json:
     _require_no_forgotten_fill(volumes, fills)
     labels = {"field": "/".join(filter(None, (volume.group, volume.field))), "units": volume.stored_units}
     known = {key: text for key, text in labels.items() if len(text.encode()) <= _LONGEST_LABEL}
-    turning = {"flipped": volume.flipped, "transposed": volume.transposed}
+    turning: Json = {"flipped": volume.flipped, "transposed": volume.transposed}
+    turning |= {"axes": volume.axes} if volume.transposed else {}
     turning["turned_by_file"] = any(volume.turned_by_file for volume in volumes)
     compared = {"fills": sorted(fills)} if fills.issuperset(given) else {}
-    return known | turning | compared | {"scale": volume.scale, "offset": volume.offset or 0}
+    return known | turning | compared | {"scale": volume.total_scale, "offset": volume.offset or 0}
 
 
 def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
@@ -201,7 +189,10 @@ def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
     def facts(volume: Volume) -> Json:
         place = {"origin": volume.origin, "spacing": volume.spacing}
         known = {key: [float(x) for x in value] for key, value in place.items() if value is not None}
-        units = {key: text for key in ("units", "length_units") if (text := getattr(volume, key))}
+        spellings = {key: (getattr(volume, key), getattr(volumes[0], key)) for key in ("units", "length_units")}
+        units = {
+            key: first if first and factor(own, first) == 1 else own for key, (own, first) in spellings.items() if own
+        }
         merged: Json = {"shape": list(volume.shape[::-1]), **units, **known, **stated}
         return {key: [abs(float(x)) for x in value] if key == "spacing" else value for key, value in merged.items()}
 
@@ -209,10 +200,11 @@ def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
         if facts(volume) != facts(volumes[0]):
             raise BadVolume(
                 f"array {number} ({volume.name}) has {facts(volume)}, but the first has {facts(volumes[0])}. Load it "
-                "as a dataset of its own, or state what holds for all, as with --origin and --spacing."
+                "as a dataset of its own, or state what holds for all, as with --units, --origin and --spacing."
             )
     _require_one_quantity(volumes, stated)
-    return facts(volumes[0]) | {"conversion": _conversion(volumes)}
+    vouched = {"field_is_stated": True} if "field" in stated else {}
+    return facts(volumes[0]) | {"conversion": _conversion(volumes) | vouched}
 
 
 def _own_times(volumes: Sequence[Volume]) -> Json:
@@ -239,8 +231,12 @@ def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: 
     dataset["block"] = int(dataset["block"])
     if first_timestep + len(volumes) > dataset["timesteps"]:
         raise BadVolume(f"timesteps={dataset['timesteps']} is too few for these arrays")
-    has_every_time = len(volumes) == dataset["timesteps"] and "times" not in stated
-    return _own_times(volumes) | dataset if has_every_time else dataset
+    own = {} if "times" in stated else _own_times(volumes)
+    if own and len(volumes) < dataset["timesteps"]:
+        # The gateway holds these against those of the dataset beside it, and takes the others from there.
+        own["times"] = ([None] * first_timestep + own["times"] + [None] * dataset["timesteps"])[: dataset["timesteps"]]
+        return own | dataset if stated.get("beside") else dataset
+    return own | dataset
 
 
 def as_stated(dataset: Json, stated: Json) -> Json:
@@ -252,8 +248,6 @@ def describe_appended(volumes: Sequence[Volume], first_timestep: int | None, sta
     """The request that makes room for these timesteps. It has only what they or the user say of the dataset."""
     stated = _bare(stated, volumes)
     facts = _shared_facts(volumes, stated)
-    if "field" in stated:
-        facts["conversion"].pop("field", None)
     if first_timestep is not None:
         return facts | {"first_timestep": first_timestep, "count": len(volumes)}
     request = facts if "times" in stated else _own_times(volumes) | facts

@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import contextlib
+import copy
 import math
+import operator
 import os
 import warnings
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -15,11 +17,12 @@ import numpy as np
 import numpy.typing as npt
 
 from . import grid
-from .encoding import ValueRange
+from .encoding import Encoding, ValueRange
 from .errors import BadVolume
 from .metadata import Described, Sliceable, described
 from .pieces import Box, boxes
 from .quantities import in_units, units_of
+from .units import converted, factor
 
 __all__ = ["Sliceable", "Volume", "as_numpy"]
 
@@ -29,6 +32,17 @@ _INCOMPLETE = (
     "it is incomplete: all or part of its array was never written, or not copied. If what it holds there is a true "
     "background, give --sparse, or sparse=True."
 )
+
+# Each kind of unit, with what is measured in it. The first of those can name it.
+_MEASURES = {"length_units": ("spacing", "origin"), "time_units": ("time",)}
+_STATED_LATER = "spacing", "origin", "length_units", "time", "time_units", "units"
+
+
+class _Unstated(float):
+    """A scale of 1 that the user has given says more than the default does."""
+
+
+_NO_SCALE = _Unstated(1)
 
 
 def as_numpy(stored: Any) -> Any:
@@ -55,6 +69,25 @@ def _lengths(spacing: Sequence[float] | None) -> list[float]:
     return [] if spacing is None else [abs(step) for step in spacing]
 
 
+def _numbers(value: Any) -> Any:
+    return in_units(value, units_of(value), "the spacing", BadVolume)
+
+
+def _given(options: Mapping[str, Any]) -> dict[str, Any]:
+    values = ((key, options.get(key)) for key in _STATED_LATER)
+    return {key: value for key, value in values if (value if isinstance(value, str) else value is not None)}
+
+
+def _measured_in(units: str, name: str, value: Any, own_units: str) -> Any:
+    if (by := factor(own_units, units)) is None:
+        option, cure = ("time", "--times") if name == "time" else ("length", "both --origin and --spacing")
+        raise BadVolume(
+            f"its {name} is in {own_units}, which cannot be brought to {units}. Leave out --{option}-units, or "
+            f"{option}_units=, or give {cure} in {units}."
+        )
+    return converted(value, by) if name == "time" else [converted(number, by) for number in value]
+
+
 @dataclass
 class Volume:
     """One timestep. Masked values, NaN, ±Inf and `fill_values` mean no data, and the rest `value * scale + offset`.
@@ -67,7 +100,7 @@ class Volume:
     axes: str | None = None  # Such as "xyz" or "yxz". By default as they are named, or with no names "zyx".
     at: int | None = None  # Takes this index along the axis of time: the one so named, or else the first.
     fill_values: Sequence[float] = ()
-    scale: float = 1.0
+    scale: float = _NO_SCALE  # Any scale, 1 too, leads to the stated units. With none, the values are converted.
     offset: float | None = None  # Any offset, 0 too, accepts that float32 may lose the field's variation.
     origin: Sequence[float] | None = None  # This and the spacing are x, y, z.
     spacing: Sequence[float] | None = None  # Negative along an axis that is stored from its high end.
@@ -88,58 +121,89 @@ class Volume:
                 f"the array holds {source.array.dtype}, but a dataset is one real field. Upload one part of it."
             )
         self.path = source.path  # Of its file, if that is known.
-        self.name = source.path or source.field or "the array"
+        self.name = source.name
         self.kept_axes = self._find_axes()
-        self.spacing = self._bare("spacing", self.spacing)
-        self._find_place()
-        self.origin, self.time = self._bare("origin", self.origin), self._bare("time", self.time)
-        self._own_time, own_units = source.time_at(self.at)
-        if self.time is None:
-            self.time, self.time_units = self._own_time, self.time_units or own_units
-        self.stored_units = source.units
-        self.units = self.units or (source.units if self.scale == 1 else "")
         self.group = "" if self.field else source.group
         self.field = self.field or source.field
-        self._convert(self.fill_values, self.scale, self.offset)
+        self.stored_units = source.units
+        stated = _given(vars(self))
+        self._find_place()
+        self._own_time, self.time_units = source.time_at(self.at)
+        self.time, self.units = self._own_time, ""
+        # The units that the user has named, and those that the present numbers are known to be in.
+        self._named: Mapping[str, str] = {}
+        self._carried: Mapping[str, str] = {name: vars(self)[key] for key, some in _MEASURES.items() for name in some}
+        self.total_scale: float  # With the factor that leads to its units.
+        self._encoding: Encoding
+        self._is_known_whole: bool
+        self._state(stated)
 
     def __setattr__(self, name: str, value: Any) -> None:
         """Keeps how it is read in step with what the dataset will record."""
         is_made = "_encoding" in vars(self)
         if is_made and name in ("array", "axes", "at", "sparse") and value is not getattr(self, name):
             raise BadVolume(f"{name} cannot be set later. Give it to Volume or open_volume.")
-        if is_made and name in (conversion := {key: getattr(self, key) for key in ("fill_values", "scale", "offset")}):
-            self._convert(**conversion | {name: value})
-            if self.scale != conversion["scale"] and self.units == self.stored_units:
-                self.units = ""
-        elif is_made and name in ("spacing", "length_units") and self.has_files_length_units:
-            # The file's unit of length is that of its own spacing.
-            if name == "length_units" or units_of(value) or _lengths(value) != _lengths(self.spacing):
-                vars(self).update(has_files_length_units=False, length_units="")
-            super().__setattr__(name, self._bare(name, value))
+        if is_made and name in ("fill_values", "scale", "offset", *_STATED_LATER):
+            is_edit = name == "time" or (name == "spacing" and _lengths(_numbers(value)) == _lengths(self.spacing))
+            self._state({name: value}, is_edit=is_edit)
         else:
-            super().__setattr__(name, self._bare(name, value) if is_made else value)
+            super().__setattr__(name, value)
 
-    def _bare(self, name: str, value: Any) -> Any:
-        """A spacing or a time that carries its units also names the volume's, if it has none."""
-        if name not in ("spacing", "origin", "time") or not units_of(value):
-            return value
-        key = "time_units" if name == "time" else "length_units"
-        vars(self)[key] = getattr(self, key) or ("" if name == "origin" else units_of(value))
-        return in_units(value, getattr(self, key), f"the {name}", BadVolume)
+    def restated(self, description: Mapping[str, Any]) -> Volume:
+        """A copy, with the place and in the units that its dataset's description states."""
+        stated = _given(description)
+        if "times" in description:  # Their units are not those of its own time.
+            stated.pop("time_units", None)
+        volume = copy.copy(self) if stated else self
+        volume._state(stated)
+        return volume
 
-    def _convert(self, fill_values: Sequence[float], scale: float, offset: float | None) -> None:
-        if not (math.isfinite(scale) and scale and math.isfinite(offset or 0)):
+    def _state(self, stated: Mapping[str, Any], *, is_edit: bool = False) -> None:
+        """All that the user says of values, lengths and times passes through here, and nothing is just relabelled.
+
+        Bare numbers are in the units that the user names. With none, they are in the file's only if they edit its own.
+        """
+        own, named, carried = dict(vars(self)), dict(self._named), dict(self._carried)
+        named |= {key: stated[key] for key in ("units", *_MEASURES) if key in stated}
+        for key, (first, *others) in _MEASURES.items():
+            named[key] = named.get(key) or units_of(stated.get(first))
+            units = own[key] = named[key] or ("" if key in stated or (first in stated and not is_edit) else own[key])
+            for name in first, *others:
+                if name in stated:
+                    own[name] = in_units(stated[name], units, f"the {name}", BadVolume)
+                    carried[name] = units if named[key] or is_edit or units_of(stated[name]) else ""
+                elif units and carried[name] not in ("", units) and own[name] is not None:
+                    own[name], carried[name] = _measured_in(units, name, own[name], carried[name]), units
+        if self.has_arrays_time and "time" not in stated:
+            own["_own_time"] = own["time"]
+        own |= {key: stated[key] for key in ("fill_values", "scale", "offset") if key in stated}
+        own["total_scale"] = self._scale_to(named.get("units", ""), own["scale"], own["offset"])
+        own["_encoding"] = self._encoding_with(own["fill_values"], own["total_scale"], own["offset"] or 0)
+        own["units"] = named.get("units") or (self.stored_units if own["scale"] == 1 else "")
+        own["fill_values"] = tuple(own["fill_values"])  # A list could change unseen.
+        vars(self).update(own, _named=named, _carried=carried, _is_known_whole=self.sparse)
+
+    def _scale_to(self, units: str, scale: float, offset: float | None) -> float:
+        if not units or not isinstance(scale, _Unstated):
+            return float(scale)
+        if (by := factor(self.stored_units, units)) is None and not offset:
+            raise BadVolume(
+                f"its values are in {self.stored_units}, and no known factor leads to {units}. Leave out --units, or "
+                "units=, or give the factor with --scale, or scale=. A scale of 1 only renames them."
+            )
+        return float(by or 1)
+
+    def _encoding_with(self, fill_values: Sequence[float], scale: float, offset: float) -> Encoding:
+        if not (math.isfinite(scale) and scale and math.isfinite(offset)):
             raise BadVolume("the scale must be a finite number other than zero, and the offset finite")
         own = self.source.encoding
-        self._encoding = replace(
+        return replace(
             own,
             fill_values=(*own.fill_values, *fill_values),
             scale=own.scale * scale,
-            offset=own.offset * scale + (offset or 0),
+            offset=own.offset * scale + offset,
             doubt=None if any(map(math.isnan, fill_values)) else own.doubt,
         )
-        self._is_known_whole = self.sparse
-        vars(self).update(fill_values=tuple(fill_values), scale=scale, offset=offset)  # A list could change unseen.
 
     @property
     def has_arrays_time(self) -> bool:
@@ -214,7 +278,7 @@ class Volume:
             if found.is_empty:
                 self._report_no_data()
             elif not is_exact:
-                found.require_size_fits_float32(self.scale)
+                found.require_size_fits_float32(self.total_scale)
                 if self.offset is None:
                     found.require_variation_fits_float32()
         return checksums
@@ -295,9 +359,10 @@ class Volume:
             raise BadVolume(f"{'. Also, '.join(causes)}. Its shape is {source.shape}. {cure}")
 
     def _find_place(self) -> None:
+        """Takes the file's own origin, spacing and unit of length."""
         axes = [self.source.axes[axis] for axis in reversed(self.kept_axes)]
         axes = [grid.Axis() if axis.role == "t" else axis for axis in axes]
-        stated = [1.0] * 3 if self.spacing is None else self.spacing
+        stated = [1.0] * 3 if self.spacing is None else _numbers(self.spacing)
         if len(stated) != 3:
             raise BadVolume("the spacing is three numbers: x, y, z")
         is_reordered = self.axes is None and self.kept_axes != sorted(self.kept_axes)
@@ -313,16 +378,21 @@ class Volume:
         named = "".join(roles[axis] for axis in sorted(self.kept_axes))
         self.transposed = self.axes not in (None, named if named in grid.ORDERS else "zyx")
 
-        self.has_files_length_units = False
         found = None if self._irregularity else grid.place(axes, self.shape[::-1])
-        if found:
-            if self.spacing is None:
-                self.has_files_length_units = not self.length_units
-                self.length_units = self.length_units or grid.length_units(axes)
-            self.origin = found[0] if self.origin is None else self.origin
-            self.spacing = found[1] if self.spacing is None else self.spacing
-        elif self.spacing is None and any(axis.extent for axis in axes):
+        if not found and self.spacing is None and any(axis.extent for axis in axes):
             grid.warn_of_no_scale()
+        self.origin, self.spacing = found or (None, None)
+        self.length_units = grid.length_units(axes) if found else ""
+
+    def _require_whole(self, key: Any) -> None:
+        source = self.source
+        if any(map(operator.lt, source.shape, source.whole_shape)):
+            raise BadVolume(
+                f"it is incomplete: it has the shape {source.shape}, and is stated to be part of an array of "
+                f"{tuple(source.whole_shape)}. Give all the parts with --join, or to load just this much, --sparse."
+            )
+        if source.is_unwritten(key, self._is_data):
+            raise BadVolume(_INCOMPLETE)
 
     def _is_data(self, stored: Any) -> bool:
         return bool(np.isfinite(self._encoding.decode(np.full(1, stored, self.source.array.dtype))[0]))
@@ -340,8 +410,8 @@ class Volume:
             start, stop, _ = cut.indices(size)
             key[axis] = slice(size - stop, size - start) if is_flipped else slice(start, stop)
         try:
-            if not self._is_known_whole and self.source.is_unwritten(whole, self._is_data):
-                raise BadVolume(_INCOMPLETE)
+            if not self._is_known_whole:
+                self._require_whole(whole)
             self._is_known_whole = True
             stored = as_numpy(array[tuple(key)])
         except Exception as error:  # Each library has errors of its own for a damaged file.

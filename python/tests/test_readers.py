@@ -11,7 +11,6 @@ import sys
 from pathlib import Path
 from typing import Any
 
-import dask.array
 import h5netcdf.legacyapi
 import h5py
 import netCDF4
@@ -690,16 +689,6 @@ def test_a_shard_with_a_big_endian_index(tmp_path: Path) -> None:
     codecs = f"[zarr.codecs.ShardingCodec(chunk_shape=(2, 4, 3), index_codecs={index})]"
     writing = f'zarr.create(store="volume", shape=ramp.shape, dtype="f4", chunks=(4, 4, 3), codecs={codecs})[:] = ramp'
     np.testing.assert_array_equal(read_with_newer_libraries(tmp_path, writing)["values"], RAMP)
-
-
-def test_an_array_of_xarray_or_dask_is_its_values_and_only_the_store_is_checked(tmp_path: Path) -> None:
-    zarr.open_group(str(tmp_path)).array("rho", RAMP + 1, chunks=4).attrs["_ARRAY_DIMENSIONS"] = list("zyx")
-    (tmp_path / "rho/1.0.0").unlink()
-    lazy = xarray.open_zarr(tmp_path, consolidated=False)["rho"]
-    for array in lazy, lazy.compute(), *dask.optimize(2 * dask.array.from_zarr(str(tmp_path), "rho")):
-        np.testing.assert_array_equal(whole(Volume(array)), np.asarray(array))
-    with pytest.raises(BadVolume, match="incomplete"):
-        whole(open_volume(tmp_path))
 
 
 def test_the_file_behind_an_array_of_xarray_is_not_opened_by_its_path_again(tmp_path: Path, monkeypatch: Any) -> None:

@@ -187,7 +187,7 @@ def test_the_files_unit_of_length_goes_with_its_own_spacing(names: list[str], st
         setattr(volume, name, {"spacing": (2, 2, 2), "length_units": "km"}[name])
     dataset = describe("d", as_volumes([volume], stated), 0, stated)
     assert dataset.get("length_units") == ("km" if "length_units" in names else None)
-    assert dataset["spacing"] == stated.get("spacing", [2 if "spacing" in names else 1] * 3)
+    assert dataset["spacing"] == stated.get("spacing", [2 if "spacing" in names else 0.001] * 3)
 
 
 def test_a_spacing_of_the_same_lengths_keeps_the_files_unit() -> None:

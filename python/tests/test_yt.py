@@ -142,8 +142,24 @@ def test_an_even_slope_between_open_faces_has_one_gradient(edges):
     np.testing.assert_allclose(values[2:-2, 2:-2, 2:-2], np.sqrt(5), rtol=1e-6)
 
 
-@pytest.mark.parametrize("refine_by", [2, 4])
-def test_a_gradient_takes_nothing_from_the_far_side_of_an_open_box(refine_by):
+def test_a_gradient_is_refused_where_a_level_refines_by_4():
+    with pytest.raises(BadVolume, match="refines by 2"):
+        from_yt(mesh(NESTED, refine_by=4), ("gas", "density_gradient_x"))
+
+
+def test_a_gradient_is_right_between_the_root_grids_of_a_huge_periodic_box():
+    dataset = mesh(
+        [(0, (0, 0, 0), (5, 8, 8)), (0, (5, 0, 0), (8, 8, 8))], is_periodic=True, edges=(-1.543e21, 1.543e21)
+    )
+    dataset.add_field(("gas", "bowl"), lambda field, data: data["gas", "temperature"] ** 2, "cell", units="K**2")
+    dataset.add_gradient_fields(("gas", "bowl"))
+    values, inner = in_pieces(from_yt(dataset, ("gas", "bowl_gradient_x"))), (slice(1, -1),) * 3
+    expected = 2 * own_cells(dataset.all_data(), ("gas", "temperature"), 0)
+    np.testing.assert_allclose(values[inner], expected[inner], rtol=1e-6)
+
+
+def test_a_gradient_takes_nothing_from_the_far_side_of_an_open_box():
+    refine_by = 2
     grids, bounds = [patch(*where, refine_by) for where in NESTED], np.array([[-1.0, 1]] * 3)
     grids[0]["density"][0][-1] = 1e9
     dataset = yt.load_amr_grids(grids, [8] * 3, bbox=bounds, refine_by=refine_by, periodicity=(False,) * 3)

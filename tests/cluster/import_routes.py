@@ -56,12 +56,16 @@ class Routes:
         return Result(said, dataset, [read_back(self.cluster, name, t) for t in range(dataset["timesteps"])])
 
     def native(self, *arguments):
-        name = next(NAMES)
-        done = self.cluster.run("ingest", "--dataset", name, "--wait", 0, *arguments, check=False)
-        return self._result(name, done.returncode, done.stderr)
+        return self._result(name := next(NAMES), *self.run_native(name, *arguments))
 
     def python(self, *arguments):
-        name = next(NAMES)
+        return self._result(name := next(NAMES), *self.run_python(name, *arguments))
+
+    def run_native(self, name, *arguments):
+        done = self.cluster.run("ingest", "--dataset", name, "--wait", 0, *arguments, check=False)
+        return done.returncode, done.stderr
+
+    def run_python(self, name, *arguments):
         words = ["dlvr", "ingest", "--dir", self.cluster.dir, "--dataset", name, *arguments]
         with (
             mock.patch.object(sys, "argv", list(map(str, words))),
@@ -71,7 +75,7 @@ class Routes:
         ):
             warnings.simplefilter("always")
             status = main()
-        return self._result(name, status, said.getvalue() + " ".join(str(warning.message) for warning in caught))
+        return status, said.getvalue() + " ".join(str(warning.message) for warning in caught)
 
     def upload(self, *arrays, **description):
         name = next(NAMES)

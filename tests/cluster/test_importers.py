@@ -131,12 +131,12 @@ def test_an_array_that_was_not_wholly_written_is_refused(routes):
         layout = h5py.VirtualLayout(RAMP.shape, "f4")
         layout[:] = h5py.VirtualSource(file["begun"])
         file.create_virtual_dataset("virtual", layout)
-    for name in "empty", "begun":
+    for name in "empty", "begun", "marked":
         for result in routes.commands("--array", name, "a.h5"):
             result.check_refused("never written", "--sparse")
     for result in routes.commands("--array", "begun", "--sparse", "a.h5"):
         result.check(np.where(RAMP < 400, RAMP, 0))
-    for result in routes.commands("--array", "marked", "a.h5"):
+    for result in routes.commands("--array", "marked", "--sparse", "a.h5"):
         result.check(np.where(RAMP < 400, RAMP, np.nan))
     with h5py.File("a.h5") as file:
         routes.upload(dlvr.Volume(file["run"], at=0)).check(RAMP)
@@ -196,11 +196,13 @@ def test_stated_units_do_not_let_other_units_in_unconverted(routes):
         with h5py.File(hdf5(path, {"rho": RAMP}), "a") as file:
             file["rho"].attrs["units"] = units
     for result in routes.commands("--units", "g/cm3", "g.h5", "k.h5"):
+        result.check(RAMP, RAMP / 1000, units="g/cm3")
+    for result in routes.commands("g.h5", "k.h5"):
         result.check_refused()
     client = dlvr.Client.local(routes.cluster.dir)
     client.append("grams", dlvr.open_volume("g.h5"), times=[0], units="g/cm3", progress=False)
     with pytest.raises(dlvr.Refused, match="kg/m3"):
-        client.append("grams", dlvr.open_volume("k.h5"), times=[1], units="g/cm3", progress=False)
+        client.append("grams", dlvr.open_volume("k.h5"), times=[1], progress=False)
 
 
 def test_a_contiguous_array_with_holes_is_refused(routes):
@@ -241,7 +243,7 @@ def test_a_dense_zarr_array_needs_every_chunk_and_a_background_does_not(routes):
     for result in routes.python("store"), routes.upload(zarr.open("store", mode="r")):
         result.check_refused("incomplete", "--sparse")
     routes.python("--sparse", "store").check(np.where(RAMP // 200 == 1, 0, RAMP + 1))
-    routes.python("--fill", 0, "store").check(np.where(RAMP // 200 == 1, np.nan, RAMP + 1))
+    routes.python("--sparse", "--fill", 0, "store").check(np.where(RAMP // 200 == 1, np.nan, RAMP + 1))
 
     run = np.stack([0 * RAMP, np.where(RAMP > 310, RAMP, 0), RAMP + 1])
     zarr_without_empty_chunks(run, (1, 2, 4, 3))
@@ -561,8 +563,9 @@ def test_unwritten_values_are_no_data_only_under_netcdfs_default_fill_or_the_use
     with h5py.File("a.h5", "w") as file:
         for name, fill in ("netcdf", netCDF4.default_fillvals["f4"]), ("plain", 2):
             file.create_dataset(name, RAMP.shape, "f4", chunks=(2, 4, 3), fillvalue=fill)[:4] = RAMP[:4] + 3
-    for options, rest in (["netcdf"], np.nan), (["plain", "--sparse"], 2), (["plain", "--fill", 2], np.nan):
-        for result in routes.commands("--array", *options, "a.h5"):
+    for options, rest in (["netcdf"], np.nan), (["plain"], 2), (["plain", "--fill", 2], np.nan):
+        routes.python("--array", *options, "a.h5").check_refused("never written")
+        for result in routes.commands("--array", *options, "--sparse", "a.h5"):
             result.check(np.where(RAMP < 400, RAMP + 3, rest))
     for result in routes.commands("--array", "plain", "a.h5"):
         result.check_refused("never written")

@@ -3,6 +3,9 @@
 from __future__ import annotations
 
 import re
+from collections.abc import Callable
+from functools import partial
+from typing import Any
 
 import numpy as np
 
@@ -11,15 +14,19 @@ from ..errors import BadVolume
 from ..grid import name_axes
 from .conventions import interpret
 from .described import Described, Sliceable
-from .hdf5 import h5netcdf_variable, hdf5_variable
+from .hdf5 import h5netcdf_variable, hdf5_variable, linked_variable
+from .lost_chunks import refuse_lost_chunk
 from .netcdf import netcdf_variable, xarray_variable
+from .unwritten import ends_in_zeros
+from .variable import Variable
 from .zarr_store import zarr_variable
 
 __all__ = ["Described", "Sliceable"]
 
 # By the array's class and its package, so that none of them has to be imported to ask.
-_VARIABLES = {
+_VARIABLES: dict[tuple[str, str], Callable[[Any], Variable]] = {
     ("h5py", "Dataset"): hdf5_variable,
+    ("dlvr", "LinkedArray"): linked_variable,
     ("h5netcdf", "BaseVariable"): h5netcdf_variable,
     ("netCDF4", "Variable"): netcdf_variable,
     ("xarray", "DataArray"): xarray_variable,
@@ -57,6 +64,10 @@ def _of_no_known_library(array: Sliceable) -> Described:
         field=text_of(getattr(array, "name", None) or "").rpartition("/")[2],
         units=text_of(attributes.get("units", getattr(array, "units", getattr(array, "unit", None) or ""))),
     )
+    if type(array).__module__.startswith("dask."):
+        found.is_unwritten = partial(refuse_lost_chunk, array)
+    elif isinstance(array, np.memmap) and array.filename:
+        found.is_unwritten = partial(ends_in_zeros, array)
     if isinstance(names := getattr(array, "dims", None) or getattr(array, "dimensions", None), tuple):
         name_axes(found.axes, [str(name) for name in names])
     return found

@@ -47,7 +47,22 @@ def _dimension(variable: Variable, number: int) -> Axis:
     if not coordinate or tuple(coordinate.array.shape) != (variable.array.shape[number],):
         return Axis()
     values = coordinate.values()
-    return Axis(coordinate.role, coordinate.extent(values), values.astype("f8"), coordinate.time_units)
+    extent = _within_bounds(coordinate, values, variable.numbers_named(coordinate.text("bounds")))
+    return Axis(coordinate.role, extent, values.astype("f8"), coordinate.time_units)
+
+
+def _within_bounds(coordinate: Variable, values: npt.NDArray[Any], bounds: Variable | None) -> Extent:
+    """CF's coordinates need not lie in the middle of their cells. The outermost may be halves, as at the poles."""
+    own = coordinate.extent(values)
+    if not bounds or tuple(bounds.array.shape) != (len(values), 2) or not np.isfinite(pairs := bounds.values()).all():
+        return own
+    pairs = np.sort(pairs)[:, :: 1 if values[0] <= values[-1] else -1]
+    edges = coordinate.extent(np.append(pairs[:, 0], pairs[-1, 1]), are_edges=True)
+    is_centred = np.abs(pairs.mean(axis=1) - values) <= grid.TOLERANCE * abs(edges.step or 0)
+    if own.step and (is_centred.all() or (not edges.is_even and is_centred[1:-1].all())):
+        return own
+    has_gaps = np.any(np.abs(pairs[1:, 0] - pairs[:-1, 1]) > grid.TOLERANCE * abs(edges.step or 0))
+    return edges if edges.step and not has_gaps else own
 
 
 def _auxiliaries(variable: Variable) -> Iterator[Variable]:
@@ -137,14 +152,14 @@ def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
 
 
 def _array_of_times(variable: Variable, found: Described) -> None:
-    """One that is named time beside the field, and rises, with a number for each index along the first of four axes."""
+    """One that is named time beside the field, with a number for each index along the first of four axes."""
     first, *others = found.axes
     if len(others) < 3 or first.times is not None or any(axis.role == "t" for axis in others):
         return
     for array in filter(None, map(variable.numbers_named, _TIME_NAMES)):
         if tuple(array.array.shape) == found.shape[:1]:
             times = array.values().astype("f8")
-            if np.all(np.isfinite(times)) and np.all(np.diff(times) > 0):
+            if np.all(np.isfinite(times)):
                 found.axes[0] = replace(first, times=times, time_units=array.time_units)
                 return
 

@@ -1,4 +1,4 @@
-"""Finds NetCDF's unwritten integers in an array of xarray that has lost its encoding, as by astype() or where().
+"""Finds NetCDF's unwritten cells in an array of xarray that has lost its encoding, as by astype() or where().
 
 Such an array cannot show that a number is no true value, so none is masked: the user is asked.
 """
@@ -6,6 +6,7 @@ Such an array cannot show that a number is no true value, so none is masked: the
 from __future__ import annotations
 
 import contextlib
+import functools
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -14,8 +15,12 @@ import numpy as np
 
 from ..encoding import Encoding, ValueRange, netcdf_default_fill
 from ..errors import BadVolume
-from .described import LazyArray, as_slices
+from .described import as_slices, computed
+from .source_files import variables_in
 from .unwritten import breaks_off, pieces_in
+
+# The fill of floats is 1e37, so even in other units it is huge, and far ahead of every true value.
+_LEAST_FLOAT_FILL, _LEAST_LEAD = 1e20, 1e15
 
 
 def _fills_of(attributes: Any, dtype: np.dtype[Any]) -> list[float]:
@@ -27,32 +32,29 @@ def _fills_of(attributes: Any, dtype: np.dtype[Any]) -> list[float]:
     return [*fills, *map(float, unpacked)]
 
 
-def _fills_in_file(path: Path) -> list[tuple[str, list[float]]]:
-    """Those of each field, with its name."""
-    import h5py
-
-    if h5py.is_hdf5(path):
-        # A stream shares none of HDF5's state with xarray's handle, which a second one by path can crash.
-        with path.open("rb") as stream, h5py.File(stream, "r") as file:
-            names: list[str] = []
-            file.visit(names.append)
-            fields = (it for it in map(file.get, names) if getattr(it, "ndim", 0) > 1)
-            return [(it.name.rpartition("/")[2], _fills_of(it.attrs, it.dtype)) for it in fields]
-    import netCDF4
-
-    with netCDF4.Dataset(path) as file:
-        return [(name, _fills_of(it.__dict__, it.dtype)) for name, it in file.variables.items() if it.ndim > 1]
+@functools.lru_cache
+def _fills_in_file(path: Path, name: Any, modified_ns: int) -> tuple[list[float] | None, bool]:
+    """Those of the field of that name, or else of all, and whether any occurs. None if that field cannot have any."""
+    with variables_in(path) as variables:
+        fields = [(its, stored, _fills_of(marks, stored.dtype)) for its, stored, marks in variables if stored.ndim > 1]
+        own = [field for field in fields if field[0] == name]
+        may_have = any(netcdf_default_fill(marks, stored.dtype) for its, stored, marks in variables if its == name)
+        chosen = [(stored, fills) for _, stored, fills in own or fields if fills]
+        occurs = any(
+            fills[0] in piece for it, fills in chosen for piece in pieces_in(it, [slice(0, n) for n in it.shape])
+        )
+    return None if own and not may_have else [fill for _, fills in chosen for fill in fills], occurs
 
 
-def _fills_by_coordinates(array: Any) -> list[float] | None:
-    """Its coordinates may still name its file. None if its own variable there cannot have any."""
-    fields = []
+def _fills_by_coordinates(array: Any) -> tuple[list[float] | None, bool]:
+    """The same, since its coordinates may still name its files."""
+    found = []
     for path in {Path(other.encoding.get("source", "")) for other in getattr(array, "coords", {}).values()}:
         with contextlib.suppress(ImportError, OSError, BadVolume):  # Then its values alone must tell.
-            fields += _fills_in_file(path) if path.is_file() else []
-    own = [field for field in fields if field[0] == array.name]
-    fills = [fill for _, some in own or fields for fill in some]
-    return None if own and not fills else fills
+            found += [_fills_in_file(path, array.name, path.stat().st_mtime_ns)] if path.is_file() else []
+    if any(fills is None for fills, _ in found):
+        return None, False
+    return [fill for fills, _ in found for fill in fills or ()], any(occurs for _, occurs in found)
 
 
 def _cast(fills: list[float], dtype: np.dtype[Any]) -> set[float]:
@@ -75,23 +77,42 @@ def _fills_at_ends(found: ValueRange, dtype: np.dtype[Any]) -> set[float]:
     return fills
 
 
+def _largest_sizes(piece: Any) -> set[float]:
+    """The two largest that are neither zero nor infinite."""
+    sizes = np.abs(piece[np.isfinite(piece)], dtype="f8")
+    largest = sizes.max(initial=0)
+    return {float(largest), float(sizes.max(initial=0, where=sizes < largest))} - {0}
+
+
 def refuse_default_fill(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
     """A FinderOfUnwritten that raises BadVolume itself, so as to name the number."""
-    if (fills := _fills_by_coordinates(array)) is None:
+    fills, occurs = _fills_by_coordinates(array)
+    if fills is None:
         return False
-    values, box = LazyArray(array.shape, array.dtype, lambda key: np.asarray(array[key])), as_slices(key)
+    values, box = computed(array), as_slices(key)
     suspects, held, found = _cast(fills, array.dtype), set(), ValueRange()
+    sizes: set[float] = set()
     for piece in pieces_in(values, box):
         held |= {fill for fill in suspects if fill in piece}
+        occurs &= bool(np.isfinite(piece).all())  # Or the user has dropped them.
         found.add(piece)
+        sizes |= _largest_sizes(piece)
     held |= _fills_at_ends(found, array.dtype)
+    if len(sizes) > 1 and max(sizes) > max(_LEAST_FLOAT_FILL, _LEAST_LEAD * sorted(sizes)[-2]):
+        held.add(max(found.low, found.high, key=abs))
     # Unpacking or arithmetic may have made any number of it.
     if (last := float(values[tuple(cut.stop - 1 for cut in box)])) and breaks_off(values, box, last):
         held.add(last)
     if doubtful := sorted(filter(is_data, filter(np.isfinite, held))):
         raise BadVolume(
-            f"it holds {doubtful}, which may stand for integers that were never written to a NetCDF file. xarray's "
+            f"it holds {doubtful}, which may stand for cells that were never written to a NetCDF file. xarray's "
             f"astype(), where() and arithmetic drop the record of that. Give dlvr.Volume(array, fill_values={doubtful})"
             " if it means no data, or sparse=True if it is a true value."
+        )
+    if occurs and not held and is_data(found.low) and is_data(found.high):
+        raise BadVolume(
+            "its NetCDF file has integers that were never written, and xarray's arithmetic makes values of those. It "
+            f"runs from {found.low} to {found.high}. Give dlvr.Volume(array, fill_values=[...]) with the one for "
+            "no data, drop them with where() before computing, or give sparse=True if it has none."
         )
     return False

@@ -8,6 +8,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
+import numpy as np
+
 from ..encoding import Encoding
 from ..errors import BadVolume
 from ..grid import Axis
@@ -42,6 +44,17 @@ def as_slices(key: Any) -> list[slice]:
     return [cut if isinstance(cut, slice) else slice(cut, cut + 1) for cut in key]
 
 
+def computed(array: Sliceable) -> LazyArray:
+    """Gives NumPy's arrays for one of xarray or Dask. xarray can misread a plain index after a lazy transpose."""
+
+    def read(key: Any) -> Any:
+        return np.asarray(array[tuple(as_slices(key))])[
+            tuple(slice(None) if isinstance(it, slice) else 0 for it in key)
+        ]
+
+    return LazyArray(array.shape, array.dtype, read)
+
+
 def nothing_is_unwritten(key: Any, is_data: Callable[[Any], bool]) -> bool:
     return False
 
@@ -73,6 +86,8 @@ class Described:
     is_unwritten: FinderOfUnwritten = nothing_is_unwritten
     other_files: Sequence[str] = ()  # That hold some of its values.
     raw_offset: int | None = None  # Where it starts, if it lies in its one file in one piece, in C's order.
+    ghosts: Any = None  # Sliced as the array is, it gives True for copies of what another piece owns.
+    whole_shape: Sequence[int] = ()  # Of the array that its file says it is a piece of.
 
     def __post_init__(self) -> None:
         self.axes = self.axes or [Axis() for _ in self.array.shape]
@@ -80,6 +95,10 @@ class Described:
     @property
     def shape(self) -> tuple[int, ...]:
         return tuple(self.array.shape)
+
+    @property
+    def name(self) -> str:
+        return self.path or self.field or "the array"
 
     def time_axis(self) -> int:
         """For an array that the user says holds several timesteps."""

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import math
 import os
-from collections.abc import Callable, Iterator
-from dataclasses import replace
+from collections import ChainMap
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -15,15 +16,12 @@ import numpy as np
 from ..encoding import Encoding, netcdf_default_fill
 from ..errors import BadVolume
 from .described import as_slices
-from .surroundings import is_bare_dimension
-from .unwritten import breaks_off, chunks_meeting, has_empty_part
+from .surroundings import Group, is_bare_dimension
+from .unwritten import breaks_off, chunks_meeting, has_empty_part, has_unwritten_hole
 from .variable import Variable
 
 # Objects or attributes at a file's root that show it to be FLASH's, Athena++'s, Parthenon's, GAMER's, Chombo's or GDF.
 _MESH_BLOCK_MARKS = "refine level", "NumMeshBlocks", "LogicalLocations", "GridData", "Chombo_global", "grid_left_index"
-
-# File systems with larger blocks, such as ZFS and those on a network, may store written zeros as holes too.
-_LARGEST_PLAIN_BLOCK = 4096
 
 
 def require_no_mesh_blocks(file: Any) -> None:
@@ -34,13 +32,33 @@ def require_no_mesh_blocks(file: Any) -> None:
         )
 
 
-def hdf5_variable(array: Any) -> Variable:
+@dataclass
+class LinkedArray:
+    """One that a link leads to. What lies around the link speaks of it too, and comes first."""
+
+    array: Any
+    groups: list[Any]  # Along the path by which it was found, innermost first.
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return tuple(self.array.shape)
+
+
+def linked_variable(linked: LinkedArray) -> Variable:
+    variable, roots = hdf5_variable(linked.array, linked.groups), (linked.array.file, linked.groups[-1])
+    if roots[0] == roots[1].file:
+        return variable
+    members = {name: root.get(name) for root in roots for name in root}
+    return replace(variable, root=Group(members, ChainMap(roots[1].attrs, roots[0].attrs)))
+
+
+def hdf5_variable(array: Any, around_link: Sequence[Any] = ()) -> Variable:
     require_no_mesh_blocks(array.file)
     if "VTKHDF" in array.file:
         raise BadVolume("it is part of a VTKHDF file. Open that with dlvr.open_volume(FILE).")
     _require_filters(array)
     files = sorted(set(_whole_files(array)))
-    variable = replace(_variable(array), root=array.file, other_files=files, raw_offset=_raw_offset(array))
+    variable = replace(_variable(array, around_link), root=array.file, other_files=files, raw_offset=_raw_offset(array))
     return replace(variable, is_unwritten=partial(_is_unwritten, array))
 
 
@@ -86,11 +104,11 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
             with h5py.File(_file_of(array, part), "r") as file:
                 if _is_unwritten(source := file[part.dset_name], [slice(0, n) for n in source.shape], is_data):
                     return True
-        return is_data(fill) and _mapped_count(array) < array.size
-    if not is_data(fill):
-        return False
+        return bool(_mapped_count(array) < array.size)
     if _lacks_chunk(array, box) if array.chunks else not array.external and _has_hole(array, box):
         return True
+    if not is_data(fill):  # NetCDF's fill is also what its writers mask values with.
+        return bool(np.isnan(fill)) and "_FillValue" not in array.attrs and breaks_off(array, box, fill)
     properties = array.id.get_create_plist()
     is_early = properties.get_alloc_time() == h5py.h5d.ALLOC_TIME_EARLY and properties.get_layout() != h5py.h5d.COMPACT
     return has_empty_part(array, box, fill, array.chunks) if is_early or fill != 0 else breaks_off(array, box, fill)
@@ -112,18 +130,14 @@ def _has_hole(array: Any, box: list[slice]) -> bool:
     if array.id.get_storage_size() == 0:
         return True
     start = array.id.get_offset()
-    if start is None or array.file.driver != "sec2" or not hasattr(os, "SEEK_HOLE"):
+    if start is None or array.file.driver != "sec2":
         return False
     file = array.file.id.get_vfd_handle()
-    if os.fstat(file).st_blksize > _LARGEST_PLAIN_BLOCK:
-        return False
     if array.file.mode != "r":
         array.file.flush()
-    corners = [(cut.start, cut.stop - 1) for cut in box]
-    first, last = start + np.ravel_multi_index(corners, array.shape) * array.id.get_type().get_size()
     position = os.lseek(file, 0, os.SEEK_CUR)  # HDF5 may count on it.
     try:
-        return bool(os.lseek(file, first, os.SEEK_HOLE) <= last)
+        return has_unwritten_hole(file, start, array.shape, array.id.get_type().get_size(), box)
     finally:
         os.lseek(file, position, os.SEEK_SET)
 
@@ -162,12 +176,13 @@ def _with_records(scale: Variable, count: int) -> Variable:
     return replace(scale, array=scale.array[:count])
 
 
-def _variable(array: Any) -> Variable:
+def _variable(array: Any, around_link: Sequence[Any] = ()) -> Variable:
     import h5py
 
     groups = [array.parent] if array.name else []
     while groups and groups[-1].name != "/":
         groups.append(groups[-1].parent)
+    place, groups = groups[0].name if groups else "", [*around_link, *(it for it in groups if it not in around_link)]
     scales: list[Any] = [axis[0] if len(axis) else None for axis in array.dims]
     names = [axis.label or (_last_part(scale) if scale else "") for axis, scale in zip(array.dims, scales, strict=True)]
 
@@ -186,7 +201,7 @@ def _variable(array: Any) -> Variable:
         unwritten = [fill for fill in netcdf_default_fill(array.attrs, array.dtype) if fill == float(array.fillvalue)]
         return Encoding.of(array.attrs, array.dtype, unwritten)
 
-    above, place = [group.attrs for group in groups], groups[0].name if groups else ""
+    above = [group.attrs for group in groups]
     return Variable(array, _last_part(array), names, array.attrs, encoding, find, above, array.file.filename, place)
 
 

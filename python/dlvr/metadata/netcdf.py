@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -11,11 +10,14 @@ from typing import Any
 import numpy as np
 
 from ..encoding import Encoding, marks_of_no_data, netcdf_default_fill
+from ..errors import BadVolume
 from .classic_netcdf import require_whole
 from .default_fill import refuse_default_fill
-from .described import LazyArray, as_slices
+from .described import LazyArray
+from .lost_chunks import may_be_from_zarr, refuse_lost_chunk
+from .source_files import bounds_of
 from .surroundings import Group
-from .unwritten import breaks_off
+from .unwritten import ends_in_zeros
 from .variable import Variable
 
 _PACKING = "scale_factor", "add_offset", "_Unsigned"
@@ -32,15 +34,11 @@ def netcdf_variable(array: Any) -> Variable:
     def contents(group: Any) -> Group:
         return Group(group.variables | {name: contents(it) for name, it in group.groups.items()}, group.__dict__)
 
-    def is_unwritten(key: Any, is_data: Callable[[Any], bool]) -> bool:
-        """Writers may switch the filling off, which leaves zeros."""
-        return is_data(0) and breaks_off(variable.array, as_slices(key), 0)
-
     require_whole(Path(array.group().filepath()))
     variable, root = _netcdf_variable(array), array.group()
     while root.parent is not None:
         root = root.parent
-    return replace(variable, root=contents(root), is_unwritten=is_unwritten)
+    return replace(variable, root=contents(root), is_unwritten=partial(ends_in_zeros, variable.array))
 
 
 def _netcdf_variable(array: Any) -> Variable:
@@ -76,6 +74,9 @@ def xarray_variable(array: Any) -> Variable:
     coordinates = getattr(array, "coords", {})
 
     def find(name: str, skipped: int) -> Variable | None:
+        for other in (it for it in coordinates.values() if it.attrs.get("bounds") == name and it.dtype.kind in "fiu"):
+            if (pairs := bounds_of(other)) is not None:
+                return Variable(pairs, name, ("", ""), {}, Encoding, find)
         if skipped or name not in coordinates:
             return None
         other = coordinates[name].variable
@@ -85,9 +86,14 @@ def xarray_variable(array: Any) -> Variable:
     auxiliary = " ".join(str(name) for name in coordinates if name not in array.dims)
     attributes = {**array.attrs, "coordinates": auxiliary}
     root = Group({str(name): other.variable for name, other in coordinates.items()}, {})
-    if "dtype" not in array.encoding and "_FillValue" not in array.attrs:
-        variable.is_unwritten = partial(refuse_default_fill, array)
+    finders = [refuse_default_fill] * ("dtype" not in array.encoding and "_FillValue" not in array.attrs)
+    finders += [refuse_lost_chunk] * may_be_from_zarr(array)
+    variable.is_unwritten = partial(_any_finds, finders, array)
     return replace(variable, attributes=attributes, find=find, root=root)
+
+
+def _any_finds(finders: list[Any], *arguments: Any) -> bool:
+    return any(finder(*arguments) for finder in finders)
 
 
 def _as_numbers(times: Any) -> Any:
@@ -117,6 +123,11 @@ def _what_is_left(array: Any) -> Encoding:
     unwritten = netcdf_default_fill({**array.attrs, **array.encoding}, stored_type)
     unwritten = unwritten if is_netcdf or is_computed else []  # where() and astype() keep it, but not the source.
     undone = {name: array.encoding[name] for name in _PACKING if name in array.encoding}
+    was_decoded_as_signed = array.dtype != stored_type and "_Unsigned" not in undone
+    if was_decoded_as_signed and Encoding.of(array.attrs, stored_type).is_unsigned:
+        raise BadVolume(
+            "its valid range marks it as unsigned, which xarray has overlooked. Use dlvr.open_volume(FILE)."
+        )
     if undone:
         certain, inherited = Encoding(), _unpacked_marks({**array.attrs, **undone}, stored_type, unwritten)
     else:

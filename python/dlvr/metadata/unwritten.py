@@ -1,18 +1,32 @@
-"""Judges by its values whether an array was wholly written, where its storage cannot show that."""
+"""Judges whether an array was wholly written, by its values and by the holes in its file.
+
+`dlvr ingest` draws the same lines for .npy and raw files, in src/tools/source/unwritten.cpp.
+"""
 
 from __future__ import annotations
 
+import errno
 import itertools
-from collections.abc import Iterator, Sequence
+import os
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 
 from ..pieces import Box, boxes
-from .described import Sliceable
+from .described import Sliceable, as_slices
 
 _TILES_A_SIDE, _LEAST_TILE = 8, 4
 _WINDOW = 256
+
+# File systems with larger blocks, such as ZFS and those on a network, may store written zeros as holes too.
+_BLOCK = 4096
+_MOST_BLOCKS_READ = 16384
+_LEAST_SHARE_OF_BACKGROUND = 0.1
+
+
+def is_fill(values: Any, fill: Any) -> Any:
+    return np.isnan(values) if fill != fill else values == fill
 
 
 def pieces_in(array: Sliceable, box: Sequence[slice]) -> Iterator[Any]:
@@ -23,9 +37,9 @@ def pieces_in(array: Sliceable, box: Sequence[slice]) -> Iterator[Any]:
 
 def holds_only(array: Sliceable, box: Sequence[slice], fill: Any) -> bool:
     """Reads no further than the first other value."""
-    if array[tuple((cut.start + cut.stop) // 2 for cut in box)] != fill:
+    if not is_fill(array[tuple((cut.start + cut.stop) // 2 for cut in box)], fill):
         return False
-    return not any(np.any(piece != fill) for piece in pieces_in(array, box))
+    return all(np.all(is_fill(piece, fill)) for piece in pieces_in(array, box))
 
 
 def _plane(box: Sequence[slice], axis: int, at: int) -> Box:
@@ -59,7 +73,7 @@ def has_empty_part(array: Sliceable, box: Sequence[slice], fill: Any, chunks: Se
     planes = (
         _plane(box, axis, box[axis].start + int(at))
         for axis in _long_axes(box)
-        for at in np.flatnonzero(_middle_line(array, box, axis) == fill)
+        for at in np.flatnonzero(is_fill(_middle_line(array, box, axis), fill))
     )
     tiles = (part for _, part in chunks_meeting(box, chunks)) if chunks else itertools.product(*map(_tiles, box))
     return any(holds_only(array, part, fill) for part in itertools.chain(planes, tiles))
@@ -72,7 +86,7 @@ def breaks_off(array: Sliceable, box: Sequence[slice], fill: Any) -> bool:
     slowest, rows = axes[:2]
     if not all(holds_only(array, _plane(box, slowest, box[slowest].stop - n), fill) for n in (1, 2)):
         return False
-    written = np.flatnonzero(_middle_line(array, box, slowest) != fill)
+    written = np.flatnonzero(~is_fill(_middle_line(array, box, slowest), fill))
     if not written.size or written[0] > 0:
         return False
     window = [slice(cut.start, min(cut.stop, cut.start + _WINDOW)) for cut in box]
@@ -80,3 +94,37 @@ def breaks_off(array: Sliceable, box: Sequence[slice], fill: Any) -> bool:
     window[rows] = slice(box[rows].start, min(window[rows].stop, (box[rows].start + box[rows].stop) // 2))
     last = array[_plane(window, slowest, box[slowest].start + int(written[-1]))]
     return bool(np.all(last != fill) and last.min() < last.max())
+
+
+def ends_in_zeros(array: Sliceable, key: Any, is_data: Callable[[Any], bool]) -> bool:
+    """With its array, a FinderOfUnwritten for a format whose writers may size the file first."""
+    return is_data(0) and breaks_off(array, as_slices(key), 0)
+
+
+def _stored_blocks(file: int, start: int, end: int) -> Iterator[bytes]:
+    try:
+        while (start := os.lseek(file, start, os.SEEK_DATA)) < end:
+            stop = min(start // _BLOCK * _BLOCK + _BLOCK, end)
+            yield os.pread(file, stop - start, start)
+            start = stop
+    except OSError as error:
+        if error.errno != errno.ENXIO:  # Only a hole is left.
+            raise
+
+
+def has_unwritten_hole(file: int, offset: int, shape: Sequence[int], value_bytes: int, box: Sequence[slice]) -> bool:
+    """Whether a box of an array in C's order has a hole that is no background. It moves the file's position.
+
+    A writer that skips its background stores no whole block of zeros, but many zeros around its field.
+    """
+    first, last = np.ravel_multi_index([(cut.start, cut.stop - 1) for cut in box], shape).tolist()
+    start, end = offset + first * value_bytes, offset + (last + 1) * value_bytes
+    if not hasattr(os, "SEEK_HOLE") or os.fstat(file).st_blksize > _BLOCK or os.lseek(file, start, os.SEEK_HOLE) >= end:
+        return False
+    stored = zeros = 0
+    for block in itertools.islice(_stored_blocks(file, start, end), _MOST_BLOCKS_READ):
+        values = np.frombuffer(block, "u1", len(block) // value_bytes * value_bytes).reshape(-1, value_bytes)
+        if len(block) == _BLOCK and not values.any():
+            return True
+        stored, zeros = stored + len(values), zeros + int(np.sum(~values.any(axis=1)))
+    return zeros == stored or zeros <= _LEAST_SHARE_OF_BACKGROUND * stored

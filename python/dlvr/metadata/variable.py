@@ -54,7 +54,7 @@ class Variable:
 
     @property
     def units(self) -> str:
-        return self.text("units")
+        return self.text("units", "unit", "Units", "Unit", "UNITS")
 
     @property
     def time_units(self) -> str:
@@ -65,14 +65,15 @@ class Variable:
 
     @property
     def role(self) -> str:
-        signs = (role for role, name, pattern in _SIGNS if re.fullmatch(pattern, self.text(name).lower()))
+        said = ((role, self.units if name == "units" else self.text(name), pattern) for role, name, pattern in _SIGNS)
+        signs = (role for role, text, pattern in said if re.fullmatch(pattern, text.lower()))
         return agreed(role_of(self.name, is_axis=False), *signs)
 
     def values(self, key: Any = ...) -> npt.NDArray[Any]:
         return self.encoding().decode(self.array[key])
 
     def extent(self, coordinates: npt.NDArray[Any], *, are_edges: bool = False) -> Extent:
-        units, positive = self.text("units", "unit", "Units"), self.text("positive").lower()
+        units, positive = self.units, self.text("positive").lower()
         is_depth = not positive and "depth" in (self.name.lower(), self.text("standard_name")) and coordinates.sum() > 0
         is_implied = positive != "down" and bool(is_depth or re.fullmatch(_PRESSURE, units.lower()))
         heights = coordinates * -1.0 if is_implied or positive == "down" else coordinates

@@ -20,7 +20,7 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..pieces import Box, boxes
 from .described import LazyArray, as_slices
-from .unwritten import breaks_off, chunks_meeting
+from .unwritten import breaks_off, chunks_meeting, is_fill
 from .variable import Variable
 
 # A field is cut off at a face if it has this many values there, and this share of those that it has two layers within.
@@ -154,33 +154,37 @@ def _hidden_chunks(array: Any) -> Sequence[int] | None:
 def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
     """Writers may leave out chunks of only the fill value. They then store none such, and the field ends before."""
     box, fill, values, is_stored = as_slices(key), array.fill_value or 0, _guarded(array), _finder_of_chunks(array)
-    if not is_data(fill):
-        return False
     chunks = dict(chunks_meeting(box, array.chunks))
     if hidden := _hidden_chunks(array):
-        parts = (values[part] == fill for part in chunks.values())
+        parts = (is_fill(values[part], fill) for part in chunks.values())
         return any(part[inner].all() for part in parts for inner in boxes(part.shape, hidden))
     if all(map(is_stored, chunks)):
-        return breaks_off(values, box, fill)
-    if array.fill_value is None or not any(fill in values[chunks[index]] for index in filter(is_stored, chunks)):
+        return is_data(fill) and breaks_off(values, box, fill)
+    has_background = any(is_fill(values[chunks[index]], fill).any() for index in filter(is_stored, chunks))
+    if array.fill_value is None or not has_background:
         return True
-    is_field = LazyArray(array.shape, bool, lambda key: values[key] != fill)
+    is_field = LazyArray(array.shape, bool, lambda key: ~is_fill(values[key], fill))
     for index in filter(is_stored, chunks):
         stored = values[tuple(slice(n * side, n * side + side) for n, side in zip(index, array.chunks, strict=True))]
         if stored.tobytes() == np.full_like(stored, fill).tobytes():  # -0.0 is not 0.
             return True
-        for axis, side in itertools.product(range(len(index)), (-1, 1)):
+        # A mask, such as a coast or the ground, need not thin out.
+        for axis, side in itertools.product(range(len(index)), (-1, 1) if is_data(fill) else ()):
             other = (*index[:axis], index[axis] + side, *index[axis + 1 :])
             if other in chunks and not is_stored(other) and _is_cut_off(is_field, chunks[index], axis, side):
                 return True
     return False
 
 
-def zarr_variable(array: Any) -> Variable:
-    # For an absent chunk, zarr 2 then gives unset memory. zarr 3 gives zeros, and leaves out chunks of those.
+def require_no_unset_memory(array: Any) -> None:
+    """That is what zarr 2 gives for an absent chunk if there is no fill value. zarr 3 gives zeros."""
     needs_all = _has_library_2(array) and array.fill_value is None
     if needs_all and not all(any(_keys_in_library_2(array, index)) for index in np.ndindex(array.cdata_shape)):
         raise BadVolume(_NO_FILL_VALUE)
+
+
+def zarr_variable(array: Any) -> Variable:
+    require_no_unset_memory(array)
     return replace(_variable(array), is_unwritten=functools.partial(_is_unwritten, array))
 
 

@@ -21,7 +21,8 @@ from .bov import read_bov
 from .fits_cubes import UNPACKERS, read_fits
 from .nrrd_grids import read_nrrd
 from .reopening import FileArray
-from .vtk_grids import read_legacy_vtk, read_xml_vtk
+from .vtk_grids import read_legacy_vtk
+from .vtk_pieces import read_xml_vtk
 
 # Gives a file's arrays by name.
 _Reader = Callable[[Path], Mapping[str, Sliceable | Described]]

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any
 
 import numpy as np
@@ -11,7 +11,7 @@ import numpy as np
 from ..errors import BadVolume
 from ..metadata import classic_netcdf
 from ..metadata.described import Described, LazyArray
-from ..metadata.hdf5 import require_no_mesh_blocks
+from ..metadata.hdf5 import LinkedArray, require_no_mesh_blocks
 from .raw_array import RawArray
 from .vtk_grids import read_hdf5_vtk
 
@@ -28,7 +28,8 @@ def read_npy(path: Path) -> dict[str, Any]:
     array = np.load(path, mmap_mode="r")
     if path.stat().st_size > array.offset + array.nbytes:
         raise BadVolume("more follows its array. Save each array to a file of its own.")
-    return {"": RawArray(path, array.offset, array.shape, array.dtype, not array.flags.c_contiguous)}
+    stored = RawArray(path, array.offset, array.shape, array.dtype, not array.flags.c_contiguous)
+    return {"": Described(stored, is_unwritten=stored.is_unwritten)}
 
 
 def is_hdf5(path: Path) -> bool:
@@ -53,6 +54,20 @@ def _hdf5_array(file: Any, name: str) -> Any:
     if found is None and file.get(name, getlink=True) is not None:
         return _broken_link(name)
     return found if isinstance(found, h5py.Dataset) and found.shape else None
+
+
+def _with_its_links(file: Any, name: str, array: Any) -> Any:
+    """h5py knows only the groups around an external link's target, and only those around a soft link itself."""
+    import h5py
+
+    if isinstance(array, Described):
+        return array
+    places = list((path := PurePosixPath("/", name)).parents)
+    if isinstance(link := file.get(name, getlink=True), h5py.SoftLink):
+        places[-1:] = (path.parent / link.path).parents
+    elif array.file == file:
+        return array
+    return LinkedArray(array, [file[str(place)] for place in places])
 
 
 def _hdf5_names(group: Any, prefix: str, seen: set[Any]) -> Iterator[str]:
@@ -85,12 +100,12 @@ def read_hdf5(path: Path, wanted: str | None = None) -> dict[str, Any]:
         return read_hdf5_vtk(path)
     require_no_mesh_blocks(file)
     if wanted and (array := _hdf5_array(file, wanted)) is not None:
-        return {wanted.lstrip("/"): array}
+        return {wanted.lstrip("/"): _with_its_links(file, wanted, array)}
     arrays: dict[str, Any] = {}
     by_id: dict[Any, Any] = {}
     for name in _hdf5_names(file, "", {file["/"].id}):
         if (array := _hdf5_array(file, name)) is not None:
-            arrays[name] = by_id.setdefault(getattr(array, "id", name), array)
+            arrays[name] = by_id.setdefault(getattr(array, "id", name), _with_its_links(file, name, array))
     return arrays
 
 

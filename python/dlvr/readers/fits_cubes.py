@@ -16,9 +16,11 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along, role_of
 from ..metadata.described import Described, LazyArray
+from ..pieces import boxes
 from .raw_array import RawArray
 
 _SIGN_BIT = 1 << 63
+_USUAL_BLANK = 1 - (1 << 31)
 
 _SPECTRAL_KINDS = "FREQ", "ENER", "WAVN", "VRAD", "WAVE", "VOPT", "ZOPT", "AWAV", "VELO", "BETA", "FELO"
 
@@ -48,9 +50,34 @@ def _require_sound_values(path: Path) -> None:
                 )
 
 
+def _without_blanks(values: Any, path: Path, number: int) -> Any:
+    """Floats in tiles are quantized, with the lowest integers for NaN. astropy 5.2 scales those like any others."""
+    from astropy.io import fits
+
+    with fits.open(path, disable_image_compression=True) as hdus:
+        header, rows = hdus[number].header, hdus[number].data
+
+        def column(name: str, absent: float) -> Any:
+            return rows[name] if name in rows.names else np.full(len(rows), header.get(name, absent))
+
+        sides = [header.get(f"ZTILE{n}", values.shape[-1] if n == 1 else 1) for n in range(values.ndim, 0, -1)]
+        is_blank = np.zeros(values.shape, bool)
+        packings = zip(column("ZSCALE", 0), column("ZZERO", 0), column("ZBLANK", np.nan), strict=True)
+        for tile, (scale, zero, blank) in zip(boxes(values.shape, sides), packings, strict=True):
+            if values.dtype.kind != "f":
+                is_blank[tile] = values[tile] == blank
+            elif scale:
+                near = np.nan_to_num(blank, nan=_USUAL_BLANK) + np.array([-2.0, 2.0])  # Dithering moves it.
+                low, high = (zero + scale * near).astype(values.dtype)
+                is_blank[tile] = (values[tile] >= low) & (values[tile] <= high) & (values[tile] != 0)
+    masked = values.view(np.ma.MaskedArray)
+    masked.mask = is_blank
+    return masked if is_blank.any() else values
+
+
 def _values(stored: Any, header: Any) -> Described:
     scale, offset = header.get("BSCALE", 1.0), header.get("BZERO", 0.0)
-    fills = [header["BLANK"]] if "BLANK" in header and stored.dtype.kind in "iu" else []
+    fills = [header[key] for key in ("BLANK", "ZBLANK") if key in header and stored.dtype.kind in "iu"]
     if stored.dtype.str[1:] == "i8" and (scale, offset) == (1, _SIGN_BIT):  # float64 would round the small ones to 0.
         unsigned = LazyArray(stored.shape, np.dtype("u8"), lambda key: stored[key].astype("u8") ^ np.uint64(_SIGN_BIT))
         return Described(unsigned, Encoding(tuple(fill + _SIGN_BIT for fill in fills)))
@@ -141,9 +168,13 @@ def read_fits(path: Path) -> dict[str, Described]:
             header = hdu.header.copy()
             if hdu.is_image and header["NAXIS"] >= 3:
                 stored = hdu.data
-                if not unpack and not isinstance(hdu, fits.CompImageHDU):
+                if isinstance(hdu, fits.CompImageHDU):
+                    stored = _without_blanks(stored, path, number)
+                elif not unpack:
                     stored = RawArray(path, hdu.fileinfo()["datLoc"], stored.shape, stored.dtype)
                 found = _values(stored, header)
+                if isinstance(stored, RawArray) and "DATASUM" not in header:
+                    found.is_unwritten = stored.is_unwritten
                 _place(found, header)
                 found.field, found.units = header.get("BTYPE", ""), header.get("BUNIT", "")
                 _find_time(found, header)

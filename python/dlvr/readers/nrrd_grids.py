@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
-import os
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from ..encoding import Encoding
 from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along, role_of
 from ..metadata.described import Described
+from .raw_array import RawArray
+from .vtk_grids import is_last_number_whole
 
 
 def _axis(header: dict[str, Any], number: int) -> Axis:
@@ -18,6 +20,11 @@ def _axis(header: dict[str, Any], number: int) -> Axis:
 
     def entry(*names: str, absent: Any = np.nan) -> Any:
         return next((header[name][number] for name in names if name in header), absent)
+
+    def in_space(name: str, absent: Any) -> Any:
+        kinds = enumerate(header.get("kinds", [""] * len(header["sizes"])))
+        spatial = [axis for axis, kind in kinds if kind not in ("time", "stub", "scalar", "list")]
+        return dict(zip(spatial, header.get(name, []), strict=False)).get(number, absent)
 
     name = entry("labels", absent="")
     role = "t" if entry("kinds") == "time" else role_of(name)
@@ -27,16 +34,30 @@ def _axis(header: dict[str, Any], number: int) -> Axis:
         step = (high - low) / max(header["sizes"][number] - at_nodes, 1)
     if not np.isfinite(step):
         return Axis(role, name=name)
-    start = low - at_nodes * step / 2 if np.isfinite(low) else -step / 2
-    units, centres = entry("units", absent=""), start + step * (np.arange(header["sizes"][number]) + 0.5)
+    size = header["sizes"][number]
+    start = low - at_nodes * step / 2 if np.isfinite(low) else high + at_nodes * step / 2 - size * step
+    start = next(filter(np.isfinite, (start, in_space("space origin", np.nan) - step / 2)), -step / 2)
+    units, centres = entry("units", absent="") or in_space("space units", ""), start + step * (np.arange(size) + 0.5)
     return Axis(role, Extent(float(start), float(step), units), centres, units, name)
 
 
+def _encoding(header: dict[str, Any], dtype: np.dtype[Any]) -> Encoding:
+    """Quantizing gives each integer an equal share of the old range, and it stands for the middle of that."""
+    low, high = (header.get(f"old {end}", header.get(f"old{end}", np.nan)) for end in ("min", "max"))
+    if dtype.kind not in "iu" or not np.isfinite([low, high]).any():
+        return Encoding()
+    if not np.isfinite(high - low):
+        raise BadVolume("it has only one of `old min` and `old max`. Add the other, or remove it.")
+    scale = (high - low) / 2 ** (8 * dtype.itemsize)
+    return Encoding(scale=scale, offset=low + (0.5 - np.iinfo(dtype).min) * scale)
+
+
 def _require_ended_text(path: Path) -> None:
-    """NRRD's writers end it with a newline, and nothing else shows that its last number is whole."""
+    """NRRD's writers end it with a newline, and otherwise only a fixed layout shows that its last number is whole."""
     with path.open("rb") as file:
-        file.seek(-1, os.SEEK_END)
-        if not file.read().isspace():
+        file.seek(max(path.stat().st_size - 4096, 0))
+        end = file.read()
+        if not (end[-1:].isspace() or (b"." in end.split()[-1] and is_last_number_whole(end))):
             raise BadVolume(
                 "it seems cut short: no newline follows its last number. Copy it again, or if it is whole, add the "
                 "newline."
@@ -47,8 +68,9 @@ def read_nrrd(path: Path) -> dict[str, Described]:
     import nrrd
 
     array, header = nrrd.read(str(path), index_order="C")
+    values_path = path.parent / header.get("data file", header.get("datafile", path.name))
     if header["encoding"].lower() in ("ascii", "text", "txt"):
-        _require_ended_text(path.parent / header.get("data file", header.get("datafile", path.name)))
+        _require_ended_text(values_path)
     others = set(header.get("kinds", [])) - {"domain", "space", "time", "stub", "scalar", "list", "???", "none"}
     if others:
         raise BadVolume(f"it has an axis of kind {others.pop()}, but a dataset is one scalar field. Slice it first.")
@@ -59,9 +81,15 @@ def read_nrrd(path: Path) -> dict[str, Described]:
         if np.shape(list(steps.values())) != (3, 3):
             raise BadVolume("it does not have three axes in space. Read it with pynrrd, and upload the array.")
         start = np.asarray(header.get("space origin", [0, 0, 0]))[:3] - sum(steps.values()) / 2
-        placed = axes_along(start, list(steps.values()), header.get("space units", ["", "", ""]))
+        own_units = [header.get("units", [""] * array.ndim)[number] for number in steps]
+        placed = axes_along(start, list(steps.values()), header.get("space units", own_units))
         irregularity = "" if placed else TURNED
         for number, axis in zip(steps, placed or [], strict=False):
             axes[number] = axis
     field, units = header.get("content", ""), header.get("sample units", header.get("sampleunits", "")).strip('"')
-    return {"": Described(array, axes=axes[::-1], irregularity=irregularity, field=field, units=units)}
+    found = Described(array, _encoding(header, array.dtype), axes[::-1], irregularity, field=field, units=units)
+    found.other_files = [str(values_path)]
+    if header["encoding"].lower() == "raw":
+        offset = values_path.stat().st_size - array.nbytes
+        found.is_unwritten = RawArray(values_path, offset, array.shape, array.dtype).is_unwritten
+    return {"": found}

@@ -3,31 +3,27 @@
 from __future__ import annotations
 
 import math
-import weakref
-from collections.abc import Callable, Iterator, Sequence
+import re
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
-import numpy.typing as npt
 
 from ..errors import BadVolume
 from ..grid import Axis
 from ..metadata import Described
 from ..series import require_numbered_in_order
-from ..volume import Volume, as_numpy
-from .reopening import FileArray
-
-# A row for each part, and a column for each of the arrays' axes.
-Table = npt.NDArray[np.int64]
+from ..volume import Volume
+from .mosaic import GHOSTS, Table, joined
 
 _TOLERANCE = 0.05  # Of a cell. A small part's step is known less well than its place.
-_SMALL_PART_BYTES, _SMALL_PARTS_KEPT = 2 << 20, 128
+_OF_THE_WHOLE = re.compile(r"dims|(global|domain|total)_?(dims|dimensions|shape|size|cells|grid)", re.IGNORECASE)
+_RANK = re.compile(r"(?<![a-z])(?:cpu|rank|proc|processor|id|h5(?=\.))[-_.=]?(\d+)", re.IGNORECASE)
 _HOW_TO_PLACE = (
     "Give --ranks NX,NY,NZ if they are listed with x fastest, or --offsets NAME for the attribute that has each one's "
     "first cell. In Python, those are ranks= and offsets=."
 )
-_GHOSTS = "If each has ghost cells, give their number with --ghost-cells, or ghost_cells=."
 
 
 @dataclass(frozen=True)
@@ -43,54 +39,6 @@ class Layout:
             raise BadVolume("the ranks are three positive numbers, along x, y and z, and cannot go with offsets")
         if self.ghost_cells < 0:
             raise BadVolume("the number of ghost cells cannot be negative")
-
-
-_kept: weakref.WeakKeyDictionary[FileArray, Any] = weakref.WeakKeyDictionary()  # The oldest first.
-
-
-def _read(array: Any, key: Any) -> Any:
-    """Many boxes meet each part, and a small file takes longer to open than to read."""
-    is_small = math.prod(array.shape) * np.dtype(array.dtype).itemsize <= _SMALL_PART_BYTES
-    if not (is_small and isinstance(array, FileArray)):
-        return as_numpy(array[key])
-    if (whole := _kept.get(array)) is None:
-        whole = _kept[array] = as_numpy(array[tuple(slice(0, size) for size in array.shape)]).copy()
-        for old in filter(None, (each() for each in _kept.keyrefs()[:-_SMALL_PARTS_KEPT])):
-            _kept.pop(old, None)
-    return whole[key]
-
-
-class _Mosaic:
-    """Parts may overlap where they agree, as those that share their outer points do."""
-
-    def __init__(self, parts: Sequence[Volume], lows: Table, highs: Table, ghosts: Table) -> None:
-        self._parts, self._lows, self._highs, self._ghosts = parts, lows, highs, ghosts
-        self.shape, self.dtype = tuple(highs.max(axis=0).tolist()), parts[0].source.array.dtype
-
-    def __getitem__(self, key: Any) -> Any:
-        values = np.ma.zeros([cut.stop - cut.start for cut in key if isinstance(cut, slice)], self.dtype)
-        is_filled, decode = np.zeros(values.shape, bool), self._parts[0].source.encoding.decode
-        for part, own, place in self._meeting(key):
-            stored = _read(part.source.array, own)
-            if (again := is_filled[place]).any() and not np.array_equal(
-                decode(stored[again]), decode(values[place][again]), equal_nan=True
-            ):
-                raise BadVolume(f"{part.name} overlaps another part, and has other values there. {_GHOSTS}")
-            values[place], is_filled[place] = stored, True
-        return values if values.mask.any() else values.data
-
-    def is_unwritten(self, key: Any, is_data: Callable[[Any], bool]) -> bool:
-        return any(part.source.is_unwritten(own, is_data) for part, own, _ in self._meeting(key))
-
-    def _meeting(self, key: Any) -> Iterator[tuple[Volume, Any, Any]]:
-        """Each part that has some of self[key], with the key of that in the part and in the result."""
-        is_kept = np.array([isinstance(cut, slice) for cut in key])
-        start, stop = np.transpose([(cut.start, cut.stop) if isinstance(cut, slice) else (cut, cut + 1) for cut in key])
-        lows, highs = np.maximum(self._lows, start), np.minimum(self._highs, stop)
-        for n in np.flatnonzero(np.all(lows < highs, axis=1)):
-            cuts = map(slice, *(np.array([lows[n], highs[n]]) - self._lows[n] + self._ghosts).tolist())
-            own = tuple(cut if kept else cut.start for cut, kept in zip(cuts, is_kept, strict=True))
-            yield self._parts[n], own, tuple(map(slice, (lows[n] - start)[is_kept], (highs[n] - start)[is_kept]))
 
 
 def _require_alike(parts: Sequence[Volume]) -> None:
@@ -153,7 +101,7 @@ def _by_offsets(parts: Sequence[Volume], offsets: str | Sequence[Sequence[int]])
     return np.asarray(rows - rows.min(axis=0), np.int64)[:, ::-1]
 
 
-def _require_no_gap(parts: Sequence[Volume], lows: Table, highs: Table) -> None:
+def _require_other_places(parts: Sequence[Volume], lows: Table) -> None:
     firsts: dict[bytes, int] = {}
     for n, low in enumerate(lows):
         if (first := firsts.setdefault(low.tobytes(), n)) != n:
@@ -161,15 +109,24 @@ def _require_no_gap(parts: Sequence[Volume], lows: Table, highs: Table) -> None:
                 f"{parts[first].name} and {parts[n].name} lie in the same place. If they are of two moments that state "
                 f"no times, load each by itself with --append. If not: {_HOW_TO_PLACE}"
             )
-    faces = [np.union1d(lows[:, n], highs[:, n]) for n in range(3)]
-    is_filled = np.zeros([len(each) - 1 for each in faces], bool)
-    for low, high in zip(lows, highs, strict=True):
-        is_filled[tuple(slice(*np.searchsorted(faces[n], [low[n], high[n]])) for n in range(3))] = True
-    if len(gaps := np.argwhere(~is_filled)):
-        z, y, x = (faces[n][gaps[0, n]] for n in range(3))
+
+
+def _stated_sides(parts: Sequence[Volume]) -> list[int]:
+    """The whole's cells along x, y and z, if every part has them in an attribute, as Cholla's have in `dims`."""
+    for path, sides in parts[0].source.triples.items():
+        is_shared = all(part.source.triples.get(path) == sides for part in parts)
+        if _OF_THE_WHOLE.fullmatch(path.rpartition("/")[2]) and is_shared and isinstance(sides[0], int):
+            return list(sides)
+    return []
+
+
+def _require_every_rank(parts: Sequence[Volume]) -> None:
+    """An absent outer layer leaves no gap in space, but mostly one in the files' numbers."""
+    ranks = {int(found[-1]) for part in parts if (found := _RANK.findall(part.path))}
+    if len(ranks) == len(parts) > 1 and (absent := min({*range(1, len(ranks) + 2)} - ranks)) < max(ranks):
         raise BadVolume(
-            f"none of the {len(parts)} parts beside {parts[0].name} has the cell {x}, {y}, {z}. A file is missing, or "
-            "the axes, ranks, offsets or ghost cells are not as given."
+            f"the parts beside {parts[0].name} are numbered up to {max(ranks)}, but {absent} is not among them. Give "
+            "them all, or to load just these, --sparse or sparse=True."
         )
 
 
@@ -192,20 +149,33 @@ def _joined(parts: Sequence[Volume], layout: Layout) -> Described:
             raise BadVolume(f"the parts have no even coordinates that place them along {name}. {_HOW_TO_PLACE}")
         if own is not None and own.any():
             if is_stated and np.any(own != lows[:, axis]):
-                raise BadVolume(f"the parts' own coordinates place them otherwise along {name}. {_GHOSTS}")
+                raise BadVolume(f"the parts' own coordinates place them otherwise along {name}. {GHOSTS}")
             lows[:, axis] = own
         if (extent := axes[axis].extent) and extent.step:
             axes[axis].extent = replace(extent, start=extent.start + int(ghosts[axis]) * extent.step)
-    _require_no_gap(parts, lows[:, kept], (lows + sizes)[:, kept])
-    mosaic = _Mosaic(parts, lows, lows + sizes, ghosts)
-    return replace(first, array=mosaic, axes=axes, is_unwritten=mosaic.is_unwritten, raw_offset=None)
+    _require_other_places(parts, lows)
+    whole = replace(joined([part.source for part in parts], lows, kept, ghosts), axes=axes)
+    if first.whole_shape:
+        whole.whole_shape = (first.whole_shape - 2 * ghosts).tolist()
+    elif sides := _stated_sides(parts):
+        whole.whole_shape = [sides[2 - kept.index(n)] if n in kept else size for n, size in enumerate(whole.shape)]
+    if layout.ranks is None and not parts[0].sparse:
+        _require_every_rank(parts)
+    return whole
 
 
 def joined_moments(parts: Sequence[Volume], layout: Layout, options: dict[str, Any]) -> list[Volume]:
     """Parts are of one moment if they state one time. `options` are those that they were opened with."""
+    timed = [part for part in parts if part.time is not None]
+    is_one_moment = len({part.time for part in timed}) == 1  # Often only the first rank says when.
     moments: dict[Any, list[Volume]] = {}
     for part in parts:
-        moments.setdefault((part.time, part.at), []).append(part)
+        if part.time is None and not is_one_moment and any(other.at == part.at for other in timed):
+            raise BadVolume(
+                f"{part.name} states no time, and others state several, so it is unclear which parts belong together. "
+                "Load each moment by itself with --append."
+            )
+        moments.setdefault((None if is_one_moment else part.time, part.at), []).append(part)
     volumes = []
     for moment in moments.values():
         if layout.ranks is not None and len(moment) != math.prod(layout.ranks):
@@ -214,5 +184,14 @@ def joined_moments(parts: Sequence[Volume], layout: Layout, options: dict[str, A
                 "parts. If several moments state no times, load each by itself with --append."
             )
         options = {**options, "at": moment[0].at}
-        volumes.append(Volume(_joined(moment, layout), **options))
+        whole, dated = _joined(moment, layout), next((part for part in moment if part.time is not None), moment[0])
+        whole.time, whole.time_units = dated.source.time_at(dated.at)
+        volumes.append(Volume(whole, **options))
+    if isinstance(name := layout.offsets, str):
+        corners = {min(tuple(part.source.triples[name]) for part in moment): moment[0] for moment in moments.values()}
+        if len(firsts := [part.name for part in corners.values()]) > 1:
+            raise BadVolume(
+                f"{firsts[0]} and {firsts[1]} state other times, and their moments lie at other offsets. Give every "
+                "part of each moment, or if they are of one, give join_parts its time=."
+            )
     return volumes

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import itertools
 import math
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,8 @@ import numpy as np
 import numpy.typing as npt
 
 from ..errors import BadVolume
+from ..metadata.described import as_slices
+from ..metadata.unwritten import ends_in_zeros, has_unwritten_hole
 
 # Whole rows are read, in one call for each plane, unless the wanted part is less than this share of them.
 _LEAST_SHARE_OF_ROW = 0.25
@@ -35,6 +38,14 @@ class RawArray:
         values = self._read(cuts[::order], self.shape[::order])
         kept = tuple(slice(None) if isinstance(cut, slice) else 0 for cut in key)
         return (values.T if self.is_fortran else values)[kept]
+
+    def is_unwritten(self, key: Any, is_data: Callable[[Any], bool]) -> bool:
+        if self.is_fortran:
+            return replace(self, shape=self.shape[::-1], is_fortran=False).is_unwritten(key[::-1], is_data)
+        if ends_in_zeros(self, key, is_data):
+            return True
+        with self.path.open("rb") as file:
+            return has_unwritten_hole(file.fileno(), self.offset, self.shape, self.dtype.itemsize, as_slices(key))
 
     def _read(self, cuts: list[range], shape: tuple[int, ...]) -> npt.NDArray[Any]:
         wanted = cuts[-1]

@@ -13,6 +13,7 @@ from typing import Any
 from ..errors import BadVolume
 from ..forking import ForkSafe
 from ..metadata import Described
+from ..metadata.described import LazyArray
 
 _in_use = threading.local()
 
@@ -34,7 +35,9 @@ class FileArray(ForkSafe):
         self.shape, self.dtype = found.shape, found.array.dtype
 
     def described(self) -> Described:
-        return replace(self._opened(), array=self, is_unwritten=self._is_unwritten)
+        found = self._opened()
+        ghosts = None if found.ghosts is None else LazyArray(self.shape, bool, self._ghosts)
+        return replace(found, array=self, is_unwritten=self._is_unwritten, ghosts=ghosts)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return FileArray, (self._path, self._open_file)
@@ -49,6 +52,9 @@ class FileArray(ForkSafe):
 
     def _is_unwritten(self, key: Any, is_data: Callable[[Any], bool]) -> bool:
         return self._opened().is_unwritten(key, is_data)
+
+    def _ghosts(self, key: Any) -> Any:
+        return self._opened().ghosts[key]
 
     def _opened(self) -> Described:
         self._require_unchanged()

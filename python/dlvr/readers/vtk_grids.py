@@ -7,7 +7,9 @@ import itertools
 import locale
 import re
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,16 +19,25 @@ import numpy.typing as npt
 from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along
 from ..metadata.described import Described
-from .vtk_xml import require_plain_numbers, require_whole_xml
+from ..metadata.unwritten import ends_in_zeros
+from ..units import is_of_time
+from .vtk_xml import require_plain_numbers
 
+TIME_NAMES = "TimeValue", "Time", "TIME"
 _GHOSTS, _VALID_POINTS = "vtkGhostType", "vtkValidPointMask"
-_HIDDEN_POINT, _HIDDEN_CELL = 2, 32  # Bits of vtkGhostType.
+_DUPLICATE, _HIDDEN_POINT, _HIDDEN_CELL = 1, 2, 32  # Bits of vtkGhostType.
 _COMPARED_BYTES = 1 << 16
 _NUMBER = re.compile(rb"[-+]?\d")
 # More digits after one other character show a date, a time of day or a decimal comma.
 _TIME_IN_TITLE = re.compile(
-    r"\b(?P<machine>(?:wall|(?:wall)?clock|cpu|gpu|user|system)(?:\s+|-))?"
-    r"time\s*=\s*(?P<number>[-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)(?P<more>\S?\d)?",
+    r"\b(?P<machine>(?:wall|(?:wall)?clock|cpu|gpu|user|system|local|utc|gmt|creation)(?:\s+|-))?"
+    r"time\s*=\s*(?P<number>[-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)(?P<more>\S?\d|\s*(?:utc|gmt)\b|z\b)?"
+    r"(?=\s*[\[(]?(?P<word>[a-z]+)\b(?!\s*=))?",
+    re.IGNORECASE,
+)
+# As in "2020-01-31 time=1405", or "date=20200131, time=14.05".
+_DATE_AND_CLOCK = re.compile(
+    r"(?:\d+([-/.])\d\d?\1\d+|date\s*[=:]\s*\d{6,8})[\s,;]*time\s*=\s*(?:[01]\d|2[0-3])\.?[0-5]\d(?:[0-5]\d)?$",
     re.IGNORECASE,
 )
 _DAY_OR_HOUR = re.compile(
@@ -36,15 +47,17 @@ _DAY_OR_HOUR = re.compile(
 )
 
 
-def _time_in_title(title: str) -> float | None:
-    """Athena and Athena++ put it there. How long a run took, or when it ran, is not the time of its field."""
+def _time_in_title(title: str) -> tuple[float | None, str]:
+    """With any units. Athena puts it there. How long a run took, or when it ran, is not its field's time."""
     for stated in _TIME_IN_TITLE.finditer(title):
-        if not (stated["machine"] or stated["more"] or _DAY_OR_HOUR.match(title, stated.start("number"))):
-            return float(stated["number"].lower().replace("d", "e"))
-    return None
+        is_clock = _DAY_OR_HOUR.match(title, stated.start("number")) or _DATE_AND_CLOCK.search(title[: stated.end()])
+        if not (stated["machine"] or stated["more"] or is_clock):
+            word = stated["word"] or ""
+            return float(stated["number"].lower().replace("d", "e")), word * is_of_time(word)
+    return None, ""
 
 
-def _is_last_number_whole(text: bytes) -> bool:
+def is_last_number_whole(text: bytes) -> bool:
     """Only a layout that it shares with all those before it shows that: as many digits after the point, or in all."""
     numbers = list(itertools.takewhile(_NUMBER.match, reversed(text.split()[1:])))
     return len({(b"." in number, len(number.lstrip(b"-+").split(b".")[-1])) for number in numbers}) == 1
@@ -64,7 +77,7 @@ def _checked_text(path: Path) -> Iterator[Path]:
         with (ended := Path(folder, path.name)).open("wb") as file:
             file.writelines([*head, text, b"\n"])
         yield ended
-    if not _is_last_number_whole(text[-_COMPARED_BYTES:]):
+    if not is_last_number_whole(text[-_COMPARED_BYTES:]):
         raise BadVolume(
             "it may be cut short: no newline follows its last number. Copy it again, or if it is whole, add the "
             "newline."
@@ -78,25 +91,22 @@ def read_legacy_vtk(path: Path) -> dict[str, Described]:
     reader.ReadAllScalarsOn()
     reader.ReadAllVectorsOn()
     reader.ReadAllFieldsOn()
+    with path.open("rb") as file:
+        is_raw = [file.readline() for _ in range(3)][2].strip().upper() == b"BINARY"
     with _checked_text(path) as checked:
-        grid = _read_grid(reader, checked)
-    return _arrays_of(grid, _time_in_title(reader.GetHeader() or ""))
-
-
-def read_xml_vtk(path: Path) -> dict[str, Described]:
-    from vtkmodules.vtkIOXML import vtkXMLGenericDataObjectReader
-
-    require_whole_xml(path)
-    return _arrays_of(_read_grid(vtkXMLGenericDataObjectReader(), path))
+        grid = read_grid(reader, checked)
+    time, units = _time_in_title(reader.GetHeader() or "")
+    arrays = arrays_of(grid, time, is_raw=is_raw)
+    return {name: replace(array, time_units=units * (array.time == time)) for name, array in arrays.items()}
 
 
 def read_hdf5_vtk(path: Path) -> dict[str, Described]:
     from vtkmodules.vtkIOHDF import vtkHDFReader
 
-    return _arrays_of(_read_grid(vtkHDFReader(), path))
+    return arrays_of(read_grid(vtkHDFReader(), path))
 
 
-def _read_grid(reader: Any, path: Path) -> Any:
+def read_grid(reader: Any, path: Path, extent: Sequence[int] = ()) -> Any:
     from vtkmodules import vtkCommonCore
 
     reader.SetFileName(str(path))
@@ -105,7 +115,7 @@ def _read_grid(reader: Any, path: Path) -> Any:
     vtkCommonCore.vtkOutputWindow.SetInstance(complaints)
     users_locale = locale.setlocale(locale.LC_ALL)  # The legacy reader leaves the whole process in "C".
     try:
-        reader.Update()
+        reader.UpdateExtent(extent) if extent else reader.Update()
     finally:
         locale.setlocale(locale.LC_ALL, users_locale)
         vtkCommonCore.vtkOutputWindow.SetInstance(window)
@@ -126,7 +136,7 @@ def _numpy(array: Any) -> Any:
     return vtk_to_numpy(array)
 
 
-def _axes(grid: Any, in_cells: bool) -> list[Axis] | None:
+def axes_of(grid: Any, in_cells: bool) -> list[Axis] | None:
     """In the order x, y, z. None for an image that is turned."""
     if grid.IsA("vtkImageData"):
         steps = (np.reshape(grid.GetDirectionMatrix().GetData(), (3, 3)) * grid.GetSpacing()).T
@@ -135,19 +145,29 @@ def _axes(grid: Any, in_cells: bool) -> list[Axis] | None:
     return [Axis(role, Extent.of(_numpy(line), are_edges=in_cells)) for role, line in zip("xyz", lines, strict=True)]
 
 
+def time_of(grid: Any, default: float | None = None) -> float | None:
+    for stated in filter(None, map(grid.GetFieldData().GetArray, TIME_NAMES)):
+        if stated.GetNumberOfValues() == 1:
+            return float(stated.GetTuple1(0))
+    return default
+
+
+def _marked(data: Any, shape: Sequence[int], bit: int) -> Any:
+    if not data.HasArray(_GHOSTS):
+        return np.zeros(shape, bool)
+    return _numpy(data.GetArray(_GHOSTS)).reshape(shape).astype("u1") & bit != 0
+
+
 def _blanked(data: Any, shape: list[int], hidden_bit: int) -> npt.NDArray[np.bool_]:
-    blanked = np.zeros(shape, bool)
-    if data.HasArray(_GHOSTS):
-        blanked |= _numpy(data.GetArray(_GHOSTS)).reshape(shape).astype("u1") & hidden_bit != 0
+    blanked: npt.NDArray[np.bool_] = _marked(data, shape, hidden_bit)
     if data.HasArray(_VALID_POINTS):
         blanked |= _numpy(data.GetArray(_VALID_POINTS)).reshape(shape) == 0
     return blanked
 
 
-def _arrays_of(grid: Any, time: float | None = None) -> dict[str, Described]:
+def arrays_of(grid: Any, time: float | None = None, *, is_raw: bool = False) -> dict[str, Described]:
     """Each component of a vector is an array of its own, such as `velocity/0`."""
-    for stated in filter(None, map(grid.GetFieldData().GetArray, ("TIME", "Time", "TimeValue"))):
-        time = stated.GetTuple1(0) if stated.GetNumberOfValues() == 1 else time
+    time = time_of(grid, time)
     sizes = list(reversed(grid.GetDimensions()))
     points = _blanked(grid.GetPointData(), sizes, _HIDDEN_POINT)
     corners = np.lib.stride_tricks.sliding_window_view(points, tuple(min(n, 2) for n in sizes))
@@ -157,7 +177,8 @@ def _arrays_of(grid: Any, time: float | None = None) -> dict[str, Described]:
 
     found = {}
     for kind, data, blanked in ("points", grid.GetPointData(), points), ("cells", grid.GetCellData(), cells):
-        axes = _axes(grid, in_cells=kind == "cells")
+        axes = axes_of(grid, in_cells=kind == "cells")
+        ghosts = _marked(data, blanked.shape, _DUPLICATE)
         for stored in filter(None, map(data.GetArray, range(data.GetNumberOfArrays()))):
             if stored.GetName() in (_GHOSTS, _VALID_POINTS):
                 continue
@@ -168,7 +189,10 @@ def _arrays_of(grid: Any, time: float | None = None) -> dict[str, Described]:
                 if blanked.any():
                     array = array.view(np.ma.MaskedArray)
                     array.mask = blanked
-                found[f"{kind}/{name}"] = Described(
+                own = found[f"{kind}/{name}"] = Described(
                     array, axes=(axes or [])[::-1], irregularity="" if axes else TURNED, field=name, time=time
                 )
+                own.ghosts = ghosts if ghosts.any() else None
+                if is_raw and own.ghosts is None:
+                    own.is_unwritten = partial(ends_in_zeros, values[..., component])
     return found

@@ -1,9 +1,11 @@
-"""Checks VTK's XML files. Its reader hands over unset memory for values that a file lacks, and may abort on a piece."""
+"""The structure of VTK's XML files. VTK hands over unset memory for what a file lacks, and may abort on a piece."""
 
 from __future__ import annotations
 
 import os
 import re
+import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -49,8 +51,13 @@ def _require_end(path: Path) -> None:
 def _checked_structure(path: Path) -> ElementTree.Element:
     _require_end(path)
     root = _structure(path)
-    for array in root.findall(".//DataArray[@format='ascii']"):
-        require_plain_numbers("".join(array.itertext()))
+    for array in root.iter("DataArray"):
+        if array.get("format") == "ascii":
+            require_plain_numbers("".join(array.itertext()))
+        array.text = (array.text or "")[:_SEARCHED_BYTES]
+    steps = {step for array in root.iter("DataArray") for step in array.get("TimeStep", "").split()}
+    if (count := max(len(steps), *(len(part.get("TimeValues", "").split()) for part in root.iter()))) > 1:
+        raise BadVolume(f"{path.name} holds {count} timesteps in VTK's own way. Save each as a file, as ParaView can.")
     return root
 
 
@@ -62,8 +69,8 @@ def _arrays(root: ElementTree.Element, prefix: str) -> dict[tuple[str, str], tup
     }
 
 
-def require_whole_xml(path: Path) -> None:
-    """With the pieces that it lists, if it is a .pvti or a .pvtr."""
+def checked_files(path: Path) -> list[tuple[Path, ElementTree.Element]]:
+    """It with its structure, and then the files that it lists, if it is a .pvti or a .pvtr."""
     root = _checked_structure(path)
     if root.get("type") == "Collection":
         entries = root.findall(".//DataSet")
@@ -72,8 +79,9 @@ def require_whole_xml(path: Path) -> None:
             f"it is a list of other files. Give those, with their times: {', '.join(files[:3])} and any others, "
             f"with --times {','.join(times)}."
         )
+    found = [(path, root)]
     if root.get("type") not in ("PImageData", "PRectilinearGrid"):
-        return
+        return found
     for piece in (path.parent / entry.attrib["Source"] for entry in root.findall(".//Piece[@Source]")):
         part = _checked_structure(piece)
         if f"P{part.get('type')}" != root.get("type"):
@@ -82,3 +90,26 @@ def require_whole_xml(path: Path) -> None:
         for (place, name), (kind, components) in _arrays(root, "P").items():
             if has.get((place, name)) != (kind, components):
                 raise BadVolume(f"its piece {piece.name} has no {name} of type {kind} with {components} components")
+        found.append((piece, part))
+    return found
+
+
+def lone_pieces(path: Path, root: ElementTree.Element) -> Iterator[tuple[Path, ElementTree.Element]]:
+    """Each of a file's pieces, and for the moment a file that has no other. VTK would let them overwrite each other."""
+    pieces = root.findall("*/Piece")
+    if any(_arrays(piece, "") != _arrays(root, "") for piece in pieces):
+        raise BadVolume(f"the pieces of {path.name} do not all have the same arrays. Write it again.")
+    if len(pieces) == 1:
+        yield path, pieces[0]
+        return
+    text = path.read_bytes()
+    tags = re.finditer(rb"<!--.*?-->|(<Piece\b(?:[^>]*/>|.*?</Piece\s*>))", text.partition(b"<AppendedData")[0], re.S)
+    spans = [tag.span() for tag in tags if tag.lastindex]
+    room = max((end - start for start, end in spans), default=0)
+    with tempfile.NamedTemporaryFile() as lone:
+        lone.writelines([text[: spans[0][0]], bytes(room), text[spans[-1][1] :]] if spans else [])
+        for piece, (start, end) in zip(pieces, spans, strict=True):
+            lone.seek(spans[0][0])
+            lone.write(text[start:end].ljust(room))
+            lone.flush()
+            yield Path(lone.name), piece

@@ -16,7 +16,9 @@ Indices = npt.NDArray[np.int64]
 
 def sizes_at(dataset: Any, level: int) -> Indices:
     """How many of a level's cells span the domain, along each axis."""
-    refinement = np.where(np.arange(3) < dataset.dimensionality, dataset.relative_refinement(0, level), 1)
+    finest = min(level, getattr(dataset.index, "max_level", level))  # A plotfile has ratios only for its own levels.
+    ratio = dataset.relative_refinement(0, finest) * np.power(dataset.refine_by, level - finest)
+    refinement = np.where(np.arange(3) < dataset.dimensionality, ratio, 1)
     return np.asarray(dataset.domain_dimensions * refinement, np.int64)
 
 
@@ -26,7 +28,7 @@ def cells_in(region: Any, field: Any) -> Iterator[tuple[Indices, Indices, Any]]:
     A field that needs neighbours, such as a gradient, is NaN where those lie beyond a face that is not periodic.
     """
     dataset = region.ds
-    reach = _reach_of(dataset, field)
+    reach = reach_of(dataset, field)
     unknown = reach * _open_axes(dataset)[:, None]
     for chunk, values in _chunks_of(region, field, reach):
         if values.ndim != 1:
@@ -45,7 +47,7 @@ def _open_axes(dataset: Any) -> npt.NDArray[np.bool_]:
     return np.asarray(np.logical_not(dataset.periodicity) & (np.arange(3) < dataset.dimensionality))
 
 
-def _reach_of(dataset: Any, field: Any) -> int:
+def reach_of(dataset: Any, field: Any) -> int:
     """How many neighbours on each side a cell's value depends on."""
     inputs = dataset.field_info[field].get_dependencies(ds=dataset)
     used = [dataset.field_info[name] for name in (field, *inputs) if name in dataset.field_info]
@@ -60,7 +62,13 @@ def _chunks_of(region: Any, field: Any, reach: int) -> Iterator[tuple[Any, Any]]
             f"{field} needs each cell's neighbours, and yt has none where the level changes in a mesh that stores only "
             "its finest blocks. Resample the fields that it comes from on an even grid, and derive it there."
         )
-    if len(grids) and not all(dataset.periodicity):
+    levels = range(dataset.index.max_level if len(grids) else 0)
+    if any(np.any(dataset.relative_refinement(level, level + 1) != 2) for level in levels):
+        raise BadVolume(
+            f"{field} needs each cell's neighbours, which yt gets wrong unless every level refines by 2. Resample the "
+            "fields that it comes from on an even grid, and derive it there."
+        )
+    if len(grids) and (dataset.dimensionality == 3 or not all(dataset.periodicity)):
         for chunk in region.chunks([], "spatial", ngz=0):
             (grid,) = chunk._current_chunk.objs
             place = grid.Level, grid.LeftEdge - reach * grid.dds, grid.ActiveDimensions + 2 * reach

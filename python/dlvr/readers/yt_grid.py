@@ -80,6 +80,9 @@ class _EvenGrid:
         self._first, self._stop = self._cells_meeting(*corners)
         self.shape = tuple((self._stop - self._first).tolist())
         self.origin, self.spacing = self._corner(self._first), dataset.domain_width / self._sizes
+        for axis in range(dataset.dimensionality, 3):
+            if (dataset.domain_left_edge.d[axis], dataset.domain_right_edge.d[axis]) == (0, 1):  # yt has made it up.
+                self.spacing[axis] = self.spacing[: dataset.dimensionality].min()
         has_mesh = not isinstance(dataset.index, ParticleIndex)
         # Left to itself, yt gives each piece its own centre.
         centre = parameters.get("center", dataset.domain_center)

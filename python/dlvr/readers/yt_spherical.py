@@ -19,12 +19,15 @@ class SphericalGrids:
     def __init__(
         self, dataset: Any, field: Any, cubes: Cubes, units: str | None, parameters: Mapping[str, Any], allow_gaps: bool
     ) -> None:
+        from .yt_cells import reach_of
+
         self._dataset, self._cubes, self._parameters, self._allow_gaps = dataset, cubes, parameters, allow_gaps
         self._axes = [dataset.coordinates.axis_id[name] for name in ("r", "theta", "phi")]
         self._grids = sorted(dataset.index.grids, key=lambda grid: grid.Level)
         self._edges = np.array([[grid.LeftEdge.d, grid.RightEdge.d] for grid in self._grids])[..., self._axes]
         self.shape = cubes.shape
         (self.field,) = dataset.all_data()._determine_fields(field)
+        self._reach = reach_of(dataset, self.field)
         if (first := self._values_in(self._grids[0])).shape != tuple(self._grids[0].ActiveDimensions):
             raise BadVolume(f"{self.field} has not one value for each cell. Choose a scalar at the cells' centres.")
         self.units = first.to(units).units if units else first.units
@@ -34,6 +37,10 @@ class SphericalGrids:
         start, end = self._dataset.domain_left_edge.d[self._axes], self._dataset.domain_right_edge.d[self._axes]
         r *= self._dataset.quan(1, self._cubes.units).to_value("code_length")
         places = np.array(np.broadcast_arrays(r, theta, wrapped(phi, start[2]))).reshape(3, -1)
+        for angle in (n for n in (1, 2) if self._axes[n] >= self._dataset.dimensionality):
+            places[angle] = (
+                start[angle] + end[angle]
+            ) / 2  # The run is the same all round, whatever width yt gives it.
         # A pole or a seam may lie just beyond the domain's rounded edges.
         slack = np.array([0, 1e-6, 1e-6])[:, None]
         inside = np.flatnonzero(np.all((places >= start[:, None] - slack) & (places < end[:, None] + slack), axis=0))
@@ -77,10 +84,16 @@ class SphericalGrids:
         return np.searchsorted(grid.LeftEdge.d[axis] + np.cumsum(np.asarray(widths))[:-1], places, "right")
 
     def _values_in(self, grid: Any) -> Any:
-        """It leaves the grid as it was."""
+        """It leaves the grid as it was. For neighbours beyond the ends of r and theta, yt takes the other end's."""
         before = grid.field_parameters, grid.field_data
         grid.field_parameters, grid.field_data = before[0] | dict(self._parameters), type(before[1])()
         try:
-            return grid[self.field]
+            values = grid[self.field]
         finally:
             grid.field_parameters, grid.field_data = before
+        for axis in self._axes[:2] if self._reach and values.ndim == 3 else ():
+            gaps = grid.LeftEdge - self._dataset.domain_left_edge, self._dataset.domain_right_edge - grid.RightEdge
+            for gap, cells in zip(gaps, (slice(self._reach), slice(-self._reach, None)), strict=True):
+                if axis < self._dataset.dimensionality and gap.d[axis] < 1e-9 * self._dataset.domain_width.d[axis]:
+                    values.swapaxes(0, axis)[cells] = np.nan
+        return values

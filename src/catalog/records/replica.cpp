@@ -33,6 +33,7 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
     const record::Conversion& how = record.conversion();
     description.conversion = {how.field(),   how.units(),      how.scale(),         how.offset(),
                               how.flipped(), how.transposed(), how.turned_by_file()};
+    description.conversion->axes = how.axes();
     description.conversion->fills.emplace(how.fills().begin(), how.fills().end());
   }
   return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), record.cluster_edge(),
@@ -102,6 +103,7 @@ std::string DatasetEntry::encode() const {
     how.set_offset(conversion->offset);
     how.set_flipped(conversion->flipped);
     how.set_transposed(conversion->transposed);
+    how.set_axes(conversion->axes);
     how.set_turned_by_file(conversion->turned_by_file);
     if (conversion->fills) how.mutable_fills()->Add(conversion->fills->begin(), conversion->fills->end());
   }

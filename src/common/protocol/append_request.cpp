@@ -52,6 +52,12 @@ std::string respelled(const std::string& time_units) {
                      number(4), number(5), number(6), number(7), parts.str(8));
 }
 
+// As g/cm3, g/cm^3 and g/cm**3 are.
+bool are_spelt_alike(const std::string& units, const std::string& others) {
+  static const std::regex power(R"(([a-zA-Z])(\^|\*\*))");
+  return std::regex_replace(units, power, "$1") == std::regex_replace(others, power, "$1");
+}
+
 void require_same_fields(const Dataset& dataset, Dataset wanted) {
   if (dataset.expression != wanted.expression)
     clash("expression: the dataset was " +
@@ -59,6 +65,7 @@ void require_same_fields(const Dataset& dataset, Dataset wanted) {
   if (dataset.inputs != wanted.inputs)
     clash("inputs: it was derived from earlier datasets of those names. Delete it first.");
   if (respelled(wanted.time_units) == respelled(dataset.time_units)) wanted.time_units = dataset.time_units;
+  if (are_spelt_alike(wanted.units, dataset.units)) wanted.units = dataset.units;
   // Release 0.2.0 kept no unit of length, whatever a file said.
   if (!dataset.conversion && wanted.conversion && dataset.length_units.empty()) wanted.length_units.clear();
   require_same_fields(plain_fields(dataset), plain_fields(std::move(wanted)));
@@ -103,12 +110,18 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
   }
   // Otherwise the shape tells.
   const auto [nx, ny, nz] = dataset.geometry.shape;
-  if (has.transposed != wanted->transposed && (nx == ny || ny == nz || nz == nx)) {
+  const bool in_other_order =
+      has.transposed != wanted->transposed || (!has.axes.empty() && !wanted->axes.empty() && has.axes != wanted->axes);
+  if (in_other_order && (nx == ny || ny == nz || nz == nx)) {
     clash("conversion: the dataset was loaded with its axes in another order. State the same for every timestep.");
   }
-  const bool in_other_units = !has.units.empty() && !wanted->units.empty() && has.units != wanted->units;
+  const bool in_other_units =
+      !has.units.empty() && !wanted->units.empty() && !are_spelt_alike(has.units, wanted->units);
+  // Values that named no units, and were taken as they were, are in the dataset's.
+  const bool follows_bare_values = has.units.empty() && has.scale == 1 && has.offset == 0 && !wanted->units.empty() &&
+                                   !are_spelt_alike(dataset.units, wanted->units);
   if (has.scale != wanted->scale || has.offset != wanted->offset) {
-    if (in_other_units && names_units && !dataset.units.empty()) return;
+    if ((in_other_units || follows_bare_values) && names_units && !dataset.units.empty()) return;
     clash(
         fmt::format("conversion: the dataset was loaded with the scale {} and the offset {}, not {} and {}. Give "
                     "the same for every timestep.",
@@ -119,23 +132,33 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
   }
 }
 
-// Into its groups, of which only the letters count, and its name.
+// Into its groups and its name. Numbers in groups count timesteps, unless they follow a word that says otherwise.
 std::pair<std::string, std::string> split_path(const std::string& path) {
   const size_t name = path.rfind('/') + 1;
-  static const std::regex no_word(R"(\d[eE][-+]\d|[^/a-zA-Z])");
-  return {std::regex_replace(path.substr(0, name), no_word, ""), path.substr(name)};
+  static const std::regex no_word(
+      R"(((?:component|dust|fluid|level|material|phase|species|type)[_/]?\d+)|\de[-+]\d|[^/a-z])", std::regex::icase);
+  return {std::regex_replace(path.substr(0, name), no_word, "$1"), path.substr(name)};
 }
 
-void require_same_quantity(const Dataset& dataset, const std::optional<Conversion>& wanted) {
-  if (!wanted) return;
+void require_same_quantity(const Dataset& dataset, const Conversion& wanted) {
   const bool is_recorded = dataset.conversion && !dataset.conversion->field.empty();
   const std::string& has = is_recorded ? dataset.conversion->field : dataset.field;
   const auto [group, name] = split_path(has);
-  const auto [wanted_group, wanted_name] = split_path(wanted->field);
+  const auto [wanted_group, wanted_name] = split_path(wanted.field);
   const bool is_same_group = group.empty() || wanted_group.empty() || group == wanted_group;
   if (is_same_group && (wanted_name == dataset.field || field_match_of(name, wanted_name) != FieldMatch::other)) return;
   clash(fmt::format("field: the dataset holds '{}', not '{}'. If they are the same, state the dataset's field.", has,
-                    wanted->field));
+                    wanted.field));
+}
+
+// The one rule for what may join a dataset, whether it is appended or fills a timestep that is there.
+void require_fit_to_join(const Dataset& dataset, Dataset wanted, bool names_units) {
+  if (wanted.conversion && !wanted.conversion->field_is_stated && !wanted.conversion->field.empty()) {
+    require_same_quantity(dataset, *wanted.conversion);
+    if (wanted.conversion->field.ends_with(wanted.field)) wanted.field = dataset.field;
+  }
+  require_same_fields(dataset, wanted);
+  require_same_conversion(dataset, wanted.conversion, names_units);
 }
 
 }  // namespace
@@ -161,11 +184,9 @@ uint32_t AppendRequest::add_to(Dataset& dataset) const {
     if (!value.is_null()) wanted[key] = value;
   }
   const Dataset described = dataset_from_json(dataset.name, wanted);
-  require_same_fields(dataset, described);
+  require_fit_to_join(dataset, described, JsonField(stated_).find("units").has_value());
   if (!described.beside.empty() && described.beside != dataset.beside)
     clash(fmt::format("beside: the dataset was not put beside {}, and appending does not move it", described.beside));
-  require_same_quantity(dataset, described.conversion);
-  require_same_conversion(dataset, described.conversion, JsonField(stated_).find("units").has_value());
   record_new_fills(dataset, described);
 
   if (times_.empty() != dataset.times.empty()) {
@@ -222,8 +243,7 @@ void require_same_description(Dataset dataset, uint32_t appended, const Dataset&
   if (wanted.timesteps < dataset.timesteps && wanted.timesteps + appended >= dataset.timesteps) {
     dataset.timesteps = wanted.timesteps;
   }
-  require_same_fields(dataset, wanted);
-  require_same_conversion(dataset, wanted.conversion, /*names_units=*/true);
+  require_fit_to_join(dataset, wanted, /*names_units=*/true);
   if (dataset.times.empty() != wanted.times.empty()) {
     clash(wanted.times.empty() ? "times: the dataset has them, and none were given" : "times: the dataset has none");
   }

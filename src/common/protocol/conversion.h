@@ -12,10 +12,12 @@ struct Conversion {
   double scale = 1, offset = 0;
   // How the user turned the array, beyond what its file says.
   std::string flipped;          // Some of "xyz", in that order.
-  bool transposed = false;      // x and z are swapped.
+  bool transposed = false;      // Its axes are taken in another order.
   bool turned_by_file = false;  // Its axes' names or coordinates turned it, or openPMD's factor scaled it.
   // The stored values that the user says mean no data. Nothing if they are not to be compared.
   std::optional<std::vector<double>> fills;
+  std::string axes;              // Their order, if it is transposed. Releases up to 0.4.0 did not record it.
+  bool field_is_stated = false;  // The user says that the array is of the dataset's field. This is not recorded.
   bool operator==(const Conversion&) const = default;
 };
 

@@ -8,7 +8,8 @@ namespace dlvr {
 namespace {
 
 Conversion conversion_from_json(const JsonField& field) {
-  field.allow_only({"field", "units", "scale", "offset", "flipped", "transposed", "turned_by_file", "fills"});
+  field.allow_only({"field", "units", "scale", "offset", "flipped", "transposed", "turned_by_file", "fills", "axes",
+                    "field_is_stated"});
   Conversion conversion;
   if (const auto name = field.find("field")) conversion.field = name->text();
   if (const auto units = field.find("units")) conversion.units = units->text();
@@ -19,12 +20,31 @@ Conversion conversion_from_json(const JsonField& field) {
     conversion.flipped = flipped->text();
   }
   if (const auto transposed = field.find("transposed")) conversion.transposed = transposed->boolean();
+  if (const auto axes = field.find("axes")) {
+    axes->one_of({"zyx", "xyz", "yxz", "yzx", "xzy", "zxy"});
+    conversion.axes = axes->text();
+  }
+  if (const auto stated = field.find("field_is_stated")) conversion.field_is_stated = stated->boolean();
   if (const auto turned = field.find("turned_by_file")) conversion.turned_by_file = turned->boolean();
   if (const auto fills = field.find("fills")) {
     conversion.fills.emplace();
     for (const JsonField& fill : fills->items()) conversion.fills->push_back(fill.number());
   }
   return conversion;
+}
+
+// A loader that has only some of the files gives null for the others' times. Those that it gives must be the
+// neighbour's.
+bool has_some_times_of(const Dataset& neighbour, const JsonField& description) {
+  const auto times = description.find("times");
+  if (!times || !times->json().is_array() || std::ranges::none_of(times->json(), &Json::is_null)) return false;
+  const std::vector<JsonField> items = times->items();
+  for (size_t n = 0; n < std::min(items.size(), neighbour.times.size()); ++n) {
+    if (items[n].json().is_null() || items[n].number() == neighbour.times[n]) continue;
+    items[n].refuse(
+        fmt::format("is {}, but {} has {} for that timestep", items[n].number(), neighbour.name, neighbour.times[n]));
+  }
+  return true;
 }
 
 }  // namespace
@@ -62,6 +82,7 @@ Dataset dataset_from_json(const std::string& name, const Json& json) {
 
 Json completed_from(Dataset neighbour, Json description) {
   const size_t timesteps = JsonField(description)["timesteps"].integer(1, kMaxTimesteps);
+  if (has_some_times_of(neighbour, JsonField(description))) description.erase("times");
   const bool takes_times = !JsonField(description).find("times") && neighbour.times.size() >= timesteps;
   neighbour.times.resize(takes_times ? timesteps : 0);
   const Json given = to_json(neighbour);
@@ -97,6 +118,8 @@ Json to_json(const Dataset& dataset) {
                           {"flipped", conversion->flipped},
                           {"transposed", conversion->transposed},
                           {"turned_by_file", conversion->turned_by_file}};
+    if (!conversion->axes.empty()) json["conversion"]["axes"] = conversion->axes;
+    if (conversion->field_is_stated) json["conversion"]["field_is_stated"] = true;
     if (conversion->fills) json["conversion"]["fills"] = *conversion->fills;
   }
   return json;

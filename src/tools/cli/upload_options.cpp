@@ -105,6 +105,7 @@ Json UploadOptions::stated() const {
   if (field_) stated["field"] = *field_;
   if (units_) stated["units"] = *units_;
   if (length_units_) stated["length_units"] = *length_units_;
+  if (time_units_) stated["time_units"] = *time_units_;
   return stated;
 }
 
@@ -116,6 +117,7 @@ Dataset UploadOptions::describe(Dataset found, size_t count) const {
   if (!origin_.empty()) geometry.origin = {{origin_[0], origin_[1], origin_[2]}};
   if (!spacing_.empty()) geometry.spacing = {{spacing_[0], spacing_[1], spacing_[2]}};
   found.field = field_.value_or(found.field);
+  if (found.conversion) found.conversion->field_is_stated = field_.has_value();
   found.units = units_.value_or(found.units);
   found.length_units = length_units_.value_or(found.length_units);
   const uint32_t first = append_ ? 0 : first_timestep();
@@ -147,6 +149,15 @@ Json UploadOptions::description_for(const Dataset& dataset, const std::vector<st
   return json;
 }
 
+// The gateway holds these against those of the dataset beside it, and takes the others from there.
+Json UploadOptions::own_times(const Dataset& found, uint32_t timesteps) const {
+  std::vector<Json> times(timesteps);
+  std::ranges::copy(found.times, times.begin() + first_timestep());
+  Json stated = {{"times", times}};
+  if (!found.time_units.empty()) stated["time_units"] = found.time_units;
+  return stated;
+}
+
 // `appended` describes the new timesteps as if they were all.
 Json UploadOptions::appendix_for(const Dataset& appended, std::vector<std::string> known) const {
   if (!first_timestep_ && appended.times.empty()) {
@@ -164,18 +175,19 @@ Json UploadOptions::appendix_for(const Dataset& appended, std::vector<std::strin
   const Json described = to_json(appended);
   Json request = {{"shape", described["shape"]}};
   for (const std::string& key : known) request[key] = described[key];
-  if (field_ && appended.conversion) request["conversion"].erase("field");
   if (first_timestep_) request.update({{"first_timestep", *first_timestep_}, {"count", appended.timesteps}});
   return request;
 }
 
-void UploadOptions::upload(Dataset found, size_t count,
+void UploadOptions::upload(const Dataset& found, size_t count,
                            const std::function<std::unique_ptr<VolumeSource>(size_t)>& open,
                            const std::vector<std::string>& known, const std::string& axes) const {
   const Time started = Clock::now();
   const JobShare share = parse_share(part_);
-  GatewayCalls gateway(access_.access(), describe(std::move(found), count), share.index);
-  const Json description = description_for(gateway.dataset(), known);
+  GatewayCalls gateway(access_.access(), describe(found, count), share.index);
+  Json description = description_for(gateway.dataset(), known);
+  if (!description.contains("times") && !found.times.empty())
+    description.update(own_times(found, gateway.dataset().timesteps));
   if (!append_) gateway.create_dataset(description);
   const uint32_t first =
       append_ ? gateway.append(appendix_for(gateway.dataset(), known), description) : first_timestep();

@@ -41,7 +41,7 @@ class UploadOptions {
   // from 0. `found` is what the source says of itself, which options override.
   // With --append, the dataset must agree with the options, and with those keys of `found` that are `known`.
   // A source that says how it takes its `axes` has all that was understood of it shown first.
-  void upload(Dataset found, size_t count, const std::function<std::unique_ptr<VolumeSource>(size_t)>& open,
+  void upload(const Dataset& found, size_t count, const std::function<std::unique_ptr<VolumeSource>(size_t)>& open,
               const std::vector<std::string>& known = {}, const std::string& axes = "") const;
 
   // For a source that applies --origin and --spacing by itself. After this they no longer override what it says.
@@ -55,6 +55,7 @@ class UploadOptions {
  private:
   Dataset describe(Dataset found, size_t count) const;
   Json description_for(const Dataset& dataset, const std::vector<std::string>& known) const;
+  Json own_times(const Dataset& found, uint32_t timesteps) const;
   Json appendix_for(const Dataset& appended, std::vector<std::string> known) const;
 
   AccessOptions access_;

@@ -1,5 +1,7 @@
 #include "tools/cli/whole_numbers.h"
 
+#include <fmt/core.h>
+
 #include <regex>
 
 namespace dlvr {
@@ -21,6 +23,14 @@ CLI::Validator decimal(bool must_be_whole, bool may_be_negative) {
   return {drop_zeros, ""};
 }
 
+// CLI11 rounds twice, by way of long double, which leaves one number in thousands a bit off.
+std::string rounded_once(const std::string& word) {
+  char* end = nullptr;
+  const double number = std::strtod(word.c_str(), &end);
+  const bool is_misread = *end == '\0' && number != static_cast<double>(std::strtold(word.c_str(), nullptr));
+  return is_misread ? fmt::format("{:.25g}", number) : word;
+}
+
 std::string unless_blank(const std::string& word) {
   return word.find_first_not_of(" \t\n") == std::string::npos ? "an empty word is not a number" : "";
 }
@@ -33,7 +43,7 @@ void read_whole_numbers_as_decimal(CLI::App& command) {
     const std::string described = option->get_type_name(), type = described.substr(0, described.find(':'));
     const bool is_whole = type == "INT" || type == "UINT";
     if (is_whole || type.ends_with("X,Y,Z")) option->transform(decimal(is_whole, type != "UINT"));
-    if (type == "FLOAT" || type.find(',') != std::string::npos) option->check(unless_blank);
+    if (type == "FLOAT" || type.find(',') != std::string::npos) option->transform(rounded_once)->check(unless_blank);
   }
   for (CLI::App* subcommand : command.get_subcommands(nullptr)) read_whole_numbers_as_decimal(*subcommand);
 }

@@ -122,12 +122,13 @@ std::unique_ptr<StoredArray> open_as_described(const Index3& shape, const Json& 
 
 Series open_series_in_python(const std::vector<std::filesystem::path>& paths, const ReadOptions& options,
                              const Json& stated) {
-  Json given{{"scale", options.scale}, {"sparse", options.is_sparse}}, fills = Json::array();
+  Json given{{"sparse", options.is_sparse}}, fills = Json::array();
   given.update(options.assembly);
   if (!options.array.empty()) given["array"] = options.array;
   if (!options.axes.empty()) given["axes"] = options.axes;
   if (options.origin) given["origin"] = to_json(*options.origin);
   if (options.spacing) given["spacing"] = to_json(*options.spacing);
+  if (options.scale) given["scale"] = *options.scale;
   if (options.offset) given["offset"] = *options.offset;
   for (const double fill : options.fill_values) fills.push_back(fmt::format("{}", fill));  // JSON has no NaN.
 

@@ -88,10 +88,11 @@ Series described(const Index3& shape, const ReadOptions& options) {
   for (const char axis : options.flipped()) geometry.spacing[axis - 'x'] *= -1;
   if (options.origin) series.known.emplace_back("origin");
   if (options.spacing) series.known.emplace_back("spacing");
-  Conversion conversion{.scale = options.scale,
+  Conversion conversion{.scale = options.scale.value_or(1),
                         .offset = options.offset.value_or(0),
                         .flipped = options.flipped(),
                         .transposed = options.is_transposed()};
+  if (conversion.transposed) conversion.axes = options.axes;
   const std::vector<double>& fills = options.fill_values;
   if (std::ranges::all_of(fills, [](double fill) { return std::isfinite(fill); })) conversion.fills = fills;
   series.found.conversion = conversion;

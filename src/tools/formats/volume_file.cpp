@@ -81,18 +81,23 @@ std::unique_ptr<StoredArray> open_volume_file(const std::filesystem::path& path,
   for (const char axis : options.flipped()) array->flip(axis - 'x');
   Encoding& encoding = array->encoding();
   encoding.fill_values = options.fill_values;
-  encoding.scale = options.scale;
+  encoding.scale = options.scale.value_or(1);
   encoding.offset = options.offset.value_or(0);
   return array;
 }
 
 bool check_values(const StoredArray& array, const std::filesystem::path& path, const ReadOptions& options,
                   unsigned threads) {
+  if (!options.is_sparse && array.looks_unfinished()) {
+    throw bad_file(path,
+                   "it is incomplete: all or part of its array was never written, or not copied. If what it holds "
+                   "there is a true background, give --sparse.");
+  }
   const Encoding& encoding = array.encoding();
   const FiniteRange range = measure(array, encoding.is_exact_in_float32(), threads);
   if (range.is_empty()) return false;
   if (encoding.is_exact_in_float32()) return true;
-  require_size_fits_float32(range, options.scale, path.string());
+  require_size_fits_float32(range, encoding.scale, path.string());
   if (!options.offset) require_variation_fits_float32(range, path.string());
   return true;
 }

@@ -25,7 +25,7 @@ struct ReadOptions {
   std::string axes;                     // Such as "xyz", for an array that is indexed [x][y][z]. May be empty.
   std::optional<Vec3> origin, spacing;  // The spacing is negative along an axis that is stored from its high end.
   std::vector<double> fill_values;
-  double scale = 1;
+  std::optional<double> scale;   // Any scale, 1 too, is the user's word that it leads to the stated units.
   std::optional<double> offset;  // Any offset, 0 too, accepts that float32 may lose the field's variation.
 
   bool is_transposed() const { return !axes.empty() && axes != "zyx"; }
@@ -38,8 +38,8 @@ bool needs_python(const std::filesystem::path& path, const ReadOptions& options)
 // Opens one of those. Throws a bad_input Fault that names the file, the cause and the cure.
 std::unique_ptr<StoredArray> open_volume_file(const std::filesystem::path& path, const ReadOptions& options);
 
-// Throws that Fault too if float32 would lose the array. Reads all of it, unless its type rules that out. Returns
-// whether it has any data.
+// Throws that Fault too if the array looks unfinished, or if float32 would lose it. Reads all of it, unless its type
+// rules that out. Returns whether it has any data.
 bool check_values(const StoredArray& array, const std::filesystem::path& path, const ReadOptions& options,
                   unsigned threads);
 

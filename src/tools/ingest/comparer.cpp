@@ -12,6 +12,7 @@ namespace dlvr {
 namespace {
 
 constexpr size_t kMostBlocksPerPlan = 65536;
+constexpr size_t kClumpsForEachThread = 8;
 
 // A sample of other shares has as many blocks as the writer's own, and at least this many voxels.
 constexpr size_t kLeastSampledVoxels = size_t{1} << 28;
@@ -83,6 +84,29 @@ void Comparer::compare(uint32_t timestep, const VolumeSource& source, const wire
     }
     on_progress_(timestep, own_alike);
   });
+}
+
+void Comparer::require_unchanged(uint32_t timestep, const VolumeSource& source,
+                                 const std::map<BlockId, Fingerprint>& as_read,
+                                 const std::function<void()>& meanwhile) const {
+  const std::vector<Clump> clumps = clump(geometry(), own_);
+  const unsigned threads = threads_to_compare(geometry(), limits_);
+  const size_t at_once = kClumpsForEachThread * threads;
+  for (size_t done = 0; done < clumps.size(); done += at_once) {
+    for_each_in_parallel(std::min(at_once, clumps.size() - done), threads, [&](size_t index) {
+      const Clump& members = clumps[done + index];
+      const auto before = [&](BlockId block) { return as_read.at(block); };
+      if (!std::ranges::equal(members, fingerprints_of(source, geometry(), members), {}, before))
+        throw changed(timestep);
+    });
+    meanwhile();
+  }
+}
+
+Fault Comparer::changed(uint32_t timestep) {
+  return {FaultKind::bad_input, "bad_file",
+          fmt::format("the file of timestep {} has changed since the upload began. Load a copy that stays as it is.",
+                      timestep)};
 }
 
 Fault Comparer::differs(uint32_t timestep, BlockId block) const {

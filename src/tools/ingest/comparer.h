@@ -30,6 +30,12 @@ class Comparer {
   // The plan's saved blocks.
   void compare(uint32_t timestep, const VolumeSource& source, const wire::IngestPlan& plan);
 
+  // Reads the share again, and throws a bad_input Fault if one no longer has its fingerprint. `meanwhile` is called
+  // now and then, on the caller's thread.
+  void require_unchanged(uint32_t timestep, const VolumeSource& source, const std::map<BlockId, Fingerprint>& as_read,
+                         const std::function<void()>& meanwhile) const;
+
+  static Fault changed(uint32_t timestep);
   Fault differs(uint32_t timestep, BlockId block) const;
 
  private:

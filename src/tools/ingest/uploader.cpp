@@ -97,6 +97,7 @@ void Uploader::compare_saved(Timestep& timestep, const wire::IngestPlan& plan) {
     if (!needs_comparing(placement, timestep.compared)) continue;
     require_wire(timestep.unsaved.contains(placement.block()), "plan");
     timestep.compared.insert(placement.block());
+    timestep.as_read.emplace(placement.block(), placement.fingerprint());
     if (!placement.lacks_copies()) timestep.progress.found += timestep.unsaved.erase(placement.block());
   }
 }
@@ -111,6 +112,10 @@ void Uploader::take_news() {
   for (Timestep& timestep : open_) {
     const uint32_t number = timestep.progress.timestep;
     std::vector<wire::StoredBlock>& arrived = news.stored[number];
+    for (const wire::StoredBlock& block : arrived) {
+      const Fingerprint first = timestep.as_read.emplace(block.block(), block.fingerprint()).first->second;
+      if (first != block.fingerprint()) throw Comparer::changed(number);
+    }
     const auto last = std::ranges::find(arrived, blocks_.back(), &wire::StoredBlock::block);
     if (last != arrived.end()) {
       timestep.last = std::move(*last);
@@ -121,16 +126,21 @@ void Uploader::take_news() {
       commit(timestep, stored.subspan(done, std::min(kMostBlocksPerCommit, stored.size() - done)));
     }
     if (news.ended.contains(number)) end_round(timestep);
-    if (timestep.is_sending && Clock::now() > timestep.renew_grant_at) {
-      timestep.renew_grant_at = Clock::now() + timestep.grant_half_life;
-      sender_.renew_grant(number, gateway_.terms(number).grant());
-    }
   }
+  renew_grants();
   observer_.on_progress(open_.front().progress);
 }
 
-// The share's last block is recorded only when all its others are, and agree with the other shares. So a timestep in
-// which two writers' arrays have met never becomes ready.
+void Uploader::renew_grants() {
+  for (Timestep& timestep : open_) {
+    if (!timestep.is_sending || Clock::now() <= timestep.renew_grant_at) continue;
+    timestep.renew_grant_at = Clock::now() + timestep.grant_half_life;
+    sender_.renew_grant(timestep.progress.timestep, gateway_.terms(timestep.progress.timestep).grant());
+  }
+}
+
+// The share's last block is recorded only when all its others are, agree with the other shares, and still read the
+// same. So a timestep in which two writers' arrays have met, or two states of one file, never becomes ready.
 void Uploader::end_round(Timestep& timestep) {
   timestep.is_sending = false;
   const std::optional<wire::StoredBlock> last = std::exchange(timestep.last, std::nullopt);
@@ -139,6 +149,9 @@ void Uploader::end_round(Timestep& timestep) {
   if (timestep.unsaved.size() > 1) {
     for (const HolderId holder : last->replicas()) sender_.note_early_copy(number, last->block(), holder);
     return;
+  }
+  if (!timestep.source->is_formula() && !std::exchange(timestep.is_read_again, true)) {
+    comparer_->require_unchanged(number, *timestep.source, timestep.as_read, [this] { renew_grants(); });
   }
   if (share_.count > 1) comparer_->compare_others(number, *timestep.source);
   commit(timestep, {&*last, 1});

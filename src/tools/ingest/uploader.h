@@ -51,11 +51,13 @@ class Uploader {
     UploadProgress progress;
     std::set<BlockId> unsaved;   // Or short of copies.
     std::set<BlockId> compared;  // With the source.
+    std::map<BlockId, Fingerprint> as_read;
     std::set<HolderId> avoid;
     std::optional<wire::StoredBlock> last;  // The share's last block, from when it is stored until its round ends.
     size_t unsaved_at_last_round = SIZE_MAX, avoided_at_last_round = 0;
     int fruitless_rounds = 0;
     bool is_sending = false;
+    bool is_read_again = false;
     bool awaits_comparing = false;
     Time renew_grant_at;
     Duration grant_half_life{};
@@ -66,6 +68,7 @@ class Uploader {
   void begin_round(Timestep& timestep);
   void compare_saved(Timestep& timestep, const wire::IngestPlan& plan);
   void take_news();
+  void renew_grants();
   void end_round(Timestep& timestep);
   void commit(Timestep& timestep, std::span<const wire::StoredBlock> blocks);
 

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "common/base/check.h"
+#include "tools/source/unwritten.h"
 
 namespace dlvr {
 namespace {
@@ -110,8 +111,8 @@ void StoredArray::take_axes_as(std::string_view order) {
   }
 }
 
-std::vector<std::byte> StoredArray::stored_bytes_of(const IndexBox& box) const {
-  const IndexBox part = in_file_order(box), whole = in_file_order({{}, layout_.shape});
+std::vector<std::byte> StoredArray::stored_bytes_of(const IndexBox& part) const {
+  const IndexBox whole = in_file_order({{}, layout_.shape});
   const int64_t width = encoding().type.bytes;
   const int64_t run = int64_t{part.size(0)} * (part.size(0) == whole.size(0) ? part.size(1) : 1);
   std::vector<std::byte> stored(part.count() * width);
@@ -124,7 +125,7 @@ std::vector<std::byte> StoredArray::stored_bytes_of(const IndexBox& box) const {
 
 void StoredArray::read(const IndexBox& box, std::span<float> values) const {
   DLVR_CHECK(IndexBox({}, shape()).contains(box) && std::ssize(values) == box.count());
-  const std::vector<std::byte> stored = stored_bytes_of(box);
+  const std::vector<std::byte> stored = stored_bytes_of(in_file_order(box));
   if (std::ranges::is_sorted(in_file_)) {
     decode(encoding(), stored, values);
   } else {
@@ -139,6 +140,15 @@ void StoredArray::read(const IndexBox& box, std::span<float> values) const {
   }
 }
 
-FiniteRange StoredArray::measure(const IndexBox& box) const { return dlvr::measure(encoding(), stored_bytes_of(box)); }
+FiniteRange StoredArray::measure(const IndexBox& box) const {
+  return dlvr::measure(encoding(), stored_bytes_of(in_file_order(box)));
+}
+
+bool StoredArray::looks_unfinished() const {
+  const uint64_t end = header_bytes_ + static_cast<uint64_t>(layout_.bytes());
+  if (has_unwritten_hole(fileno(file_.get()), header_bytes_, end, encoding().type.bytes)) return true;
+  const auto read = [this](const IndexBox& part) { return stored_numbers(encoding().type, stored_bytes_of(part)); };
+  return std::ranges::count(encoding().fill_values, 0) == 0 && breaks_off(in_file_order({{}, shape()}).high, read);
+}
 
 }  // namespace dlvr

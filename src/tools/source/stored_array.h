@@ -25,8 +25,7 @@ struct ArrayLayout {
 // The Fault for a file that cannot be read as a volume.
 Fault bad_file(const std::filesystem::path& path, std::string_view problem);
 
-// Changes when a file is written or replaced. A write sets the file's time before it changes any byte, so what was
-// read before a check that passes is of the file as it was.
+// Changes when a file is written or replaced, but not always when it is written through a mapping.
 using FileStamp = std::array<int64_t, 4>;
 FileStamp stamp_of(const std::filesystem::path& path);
 void require_unchanged(const std::filesystem::path& path, const FileStamp& stamp);
@@ -41,6 +40,7 @@ class StoredArray final : public VolumeSource {
   Index3 shape() const override { return layout_.shape; }
   void read(const IndexBox& box, std::span<float> values) const override;
   FiniteRange measure(const IndexBox& box) const;
+  bool looks_unfinished() const;
 
   // These change how the array is understood, so they come before any reading.
   void take_axes_as(std::string_view order);                 // What was taken for "zyx" is in truth this.
@@ -51,7 +51,7 @@ class StoredArray final : public VolumeSource {
  private:
   void read_at(uint64_t position, std::span<std::byte> bytes) const;
   IndexBox in_file_order(IndexBox box) const;
-  std::vector<std::byte> stored_bytes_of(const IndexBox& box) const;
+  std::vector<std::byte> stored_bytes_of(const IndexBox& part) const;  // In the file's order.
 
   std::filesystem::path path_;
   FileStamp stamp_;

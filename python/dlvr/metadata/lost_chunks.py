@@ -1,0 +1,125 @@
+"""Finds a lost chunk in an array of xarray or Dask, which does not say what it reads of its store.
+
+Arithmetic may have made any number of the fill value, and slicing may have moved the chunk. But it is still a box of
+one number, in a field that varies and has that number next to nowhere else.
+"""
+
+from __future__ import annotations
+
+import functools
+import gc
+import itertools
+import math
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+import numpy as np
+
+from ..errors import BadVolume
+from .described import LazyArray, as_slices, computed
+from .unwritten import chunks_meeting, holds_only, is_fill, pieces_in
+from .zarr_store import require_no_unset_memory
+
+_MOST_SUSPECTS = 4
+_CELLS_AT_A_PEAK = 8  # Those around a symmetric field's centre are equal.
+_LEAST_SHARE_VARYING = 0.5  # Of the other cells.
+_MOST_STRAYS = 0.1  # For each cell in a box.
+_FEW_FACES, _MOST_SHARE_OF_FACES = 2, 0.25  # Along an axis. A round background begins or ends in nearly every plane.
+
+
+def _in_flat_cubes(values: Any) -> Any:
+    """Which cells lie in a cube of eight equal ones."""
+    corners = list(itertools.product(*([slice(-1), slice(1, None)] if n > 1 else [slice(1)] for n in values.shape)))
+    is_flat = functools.reduce(np.logical_and, (values[corners[0]] == values[other] for other in corners))
+    found = np.zeros(values.shape, bool)
+    for corner in corners:
+        found[corner] |= is_flat
+    return found
+
+
+def _is_of_boxes(cells: Any) -> bool:
+    for planes in (np.moveaxis(cells, axis, 0).reshape(n, -1) for axis, n in enumerate(cells.shape)):
+        faces, mixed = (planes[1:] != planes[:-1]).any(axis=1), planes.any(axis=1) & ~planes.all(axis=1)
+        if faces.sum() > max(_FEW_FACES, _MOST_SHARE_OF_FACES * mixed.sum()):
+            return False
+    return True
+
+
+def _numbers_in_boxes(values: LazyArray, box: list[slice]) -> list[float]:
+    boxed: Counter[float] = Counter()
+    backgrounds, varying = set(), 0
+    for piece in pieces_in(values, box):
+        is_flat = _in_flat_cubes(piece)
+        varying += np.count_nonzero(~is_flat & np.isfinite(piece))
+        numbers, counts = np.unique(piece[is_flat], return_counts=True)
+        for number in numbers[np.argsort(counts)[-_MOST_SUSPECTS:]]:
+            cells = is_flat & (piece == number)
+            if _is_of_boxes(cells) and np.count_nonzero(piece == number) <= (1 + _MOST_STRAYS) * cells.sum():
+                boxed[float(number)] += int(cells.sum())
+            else:
+                backgrounds.add(float(number))
+    size = _size(box)
+    large = (it for it in boxed if it not in backgrounds and boxed[it] > _CELLS_AT_A_PEAK)
+    return [it for it in large if varying > _LEAST_SHARE_VARYING * (size - boxed[it])]
+
+
+def _numbers_in_chunks(values: LazyArray, box: list[slice], sides: Sequence[int]) -> list[float]:
+    """Where the chunks are known, one may also be a thin rest at the edge. But chunks that are planes may be walls."""
+    if len(sides) != len(box) or any(side == 1 < cut.stop - cut.start for side, cut in zip(sides, box, strict=True)):
+        return []
+    parts = [part for _, part in chunks_meeting(box, sides)]
+    firsts = ((float(values[tuple(cut.start for cut in part)]), part) for part in parts)
+    flat = [(number, part) for number, part in firsts if holds_only(values, part, number)]
+    if len(flat) == len(parts) or len(np.unique([number for number, _ in flat])) != 1:
+        return []
+    count = sum(np.count_nonzero(is_fill(piece, flat[0][0])) for piece in pieces_in(values, box))
+    return [flat[0][0]] if count == sum(_size(part) for _, part in flat) else []
+
+
+def _size(box: Sequence[slice]) -> int:
+    return math.prod(cut.stop - cut.start for cut in box)
+
+
+def _stores_behind(array: Any) -> Iterator[Any]:
+    """The arrays of Zarr that it still refers to. This needs no knowledge of how either library arranges them."""
+    waiting, seen = [array], set()
+    while waiting:
+        if id(item := waiting.pop()) in seen:
+            continue
+        seen.add(id(item))
+        library, kind = type(item).__module__.partition(".")[0], type(item).__name__
+        if (library, kind) in (("zarr", "Array"), ("xarray", "ZarrArrayWrapper")):
+            yield item if library == "zarr" else item.get_array()
+        elif library in ("dask", "xarray") or isinstance(item, dict | list | tuple):
+            waiting += gc.get_referents(item)
+
+
+def may_be_from_zarr(array: Any) -> bool:
+    """Dask does not say what it reads. xarray keeps a store's marks until arithmetic, and its coordinates' longer."""
+    marks = [getattr(each, "encoding", {}) for each in (array, *getattr(array, "coords", {}).values())]
+    is_of_dask = getattr(array, "__dask_graph__", lambda: None)() is not None
+    return is_of_dask or any("preferred_chunks" in each and "zlib" not in each for each in marks)
+
+
+def refuse_lost_chunk(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
+    """A FinderOfUnwritten that may raise BadVolume itself, so as to name the number."""
+    for store in _stores_behind(array):
+        require_no_unset_memory(store)
+    values, box = computed(array), as_slices(key)
+    by_name = getattr(array, "encoding", {}).get("preferred_chunks")
+    stored_sides = [by_name.get(name, 1) for name in array.dims] if by_name else []
+    has_thin_chunks = hasattr(array, "chunksize") and any(sides[-1] == 1 < sides[0] for sides in array.chunks)
+    in_chunks = _numbers_in_chunks(values, box, array.chunksize if has_thin_chunks else stored_sides)
+    if not (numbers := {*in_chunks, *_numbers_in_boxes(values, box)}):
+        return False
+    corners = itertools.product(*({cut.start, cut.stop - 1} for cut in box))
+    if len(all_around := {float(values[corner]) for corner in corners}) == 1:
+        numbers -= all_around
+    if doubtful := sorted(filter(is_data, numbers)):
+        raise BadVolume(
+            f"it may be incomplete: whole boxes of it hold {doubtful}, as a lost chunk would, and xarray and Dask hide "
+            f"its store. Give dlvr.Volume(array, fill_values={doubtful}) if that means no data, or sparse=True if it "
+            "is a true value."
+        )
+    return bool(stored_sides and np.isnan(in_chunks).any())  # Without that record, where() may have made them.

@@ -1,0 +1,99 @@
+"""The one place that knows how a unit that is named in text relates to another."""
+
+from __future__ import annotations
+
+import re
+from fractions import Fraction
+
+from .errors import BadVolume
+
+_PREFIXES = {
+    "fem": -15,
+    "pic": -12,
+    "nan": -9,
+    "mic": -6,
+    "mil": -3,
+    "cen": -2,
+    "dec": -1,
+    "kil": 3,
+    "meg": 6,
+    "gig": 9,
+}
+_PREFIX_SYMBOLS = dict(zip("fpnumcdkMG", _PREFIXES.values(), strict=True)) | dict.fromkeys("\xb5\u03bc", -6)
+
+# Symbols, names, and the size in metres or seconds. astropy knows neither CF's plurals nor "metre".
+_LENGTHS_AND_TIMES = (
+    ("m", "meter|metre", "m", "1"),
+    ("", "micron", "m", "1e-6"),
+    ("\xc5|\u212b", "angstrom", "m", "1e-10"),
+    ("", "ft|foot|feet", "m", "0.3048"),
+    ("", "au|astronomical[ _]unit", "m", "149597870700"),
+    ("ly", "lyr|light[ _-]?year", "m", "9460730472580800"),
+    ("pc", "parsec", "m", "3.0856775814913674e16"),
+    ("s|sec", "sec|second", "s", "1"),
+    ("", "min|minute", "s", "60"),
+    ("", "h|hr|hour", "s", "3600"),
+    ("", "d|day", "s", "86400"),
+    ("yr", "yr|year", "s", "31557600"),
+)
+_NO_UNITS = re.compile(r"|-+|\?+|n/?a|none|unknown|unspecified|a\.u\.|arb.*", re.IGNORECASE)
+
+
+def _parts_of(units: str) -> tuple[str, int, Fraction] | None:
+    """Of a length or a time: "m" or "s", its prefix's power of ten, and its size without that."""
+    for symbols, names, base, size in _LENGTHS_AND_TIMES:
+        if symbols and (found := re.fullmatch(f"([{''.join(_PREFIX_SYMBOLS)}]?)(?:{symbols})", units.strip())):
+            return base, _PREFIX_SYMBOLS.get(found[1], 0), Fraction(size)
+        spelt = f"(femto|pico|nano|micro|milli|centi|deci|kilo|mega|giga|)(?:{names})s?"
+        if found := re.fullmatch(spelt, units.strip().lower()):
+            return base, _PREFIXES.get(found[1][:3], 0), Fraction(size)
+    return None
+
+
+def metres(units: str) -> float | None:
+    parts = _parts_of(units)
+    return float(f"1e{parts[1]}") * float(parts[2]) if parts and parts[0] == "m" else None
+
+
+def is_of_time(units: str) -> bool:
+    return (_parts_of(units) or "m")[0] == "s"
+
+
+def factor(own: str, wanted: str) -> Fraction | None:
+    """What a number in its `own` units is multiplied by. None if no factor is known to do that."""
+    if own == wanted or _NO_UNITS.fullmatch(own):
+        return Fraction(1)
+    (own, _, since), (wanted, _, wanted_since) = own.partition(" since "), wanted.partition(" since ")
+    if since and respelled(f"days since {since}") != respelled(f"days since {wanted_since}"):
+        return None
+    if (ours := _parts_of(own)) and (theirs := _parts_of(wanted)):
+        return Fraction(10) ** (ours[1] - theirs[1]) * ours[2] / theirs[2] if ours[0] == theirs[0] else None
+    try:
+        from astropy.units import Unit
+
+        return Fraction(f"{Unit(own).to(wanted):.14g}")  # Its own rounding makes 0.001 into 0.0010000000000000002.
+    except ImportError as error:
+        raise BadVolume(f"converting {own} to {wanted} needs astropy. Install it, or name no other units.") from error
+    except (ValueError, TypeError):
+        return None
+
+
+def converted(number: float, by: Fraction) -> float:
+    """As if it had been typed in the other units: 0.07 s are 70 ms, to the bit."""
+    return float(Fraction(repr(float(number))) * by)
+
+
+_SINCE_A_DATE = re.compile(
+    r"([a-z]*(?:second|minute|hour|day))s? since (\d{1,4})-(\d\d?)-(\d\d?)"
+    r"(?:[ T](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.0*)?)?)?)? ?(?:Z|UTC|\+00:?00)?",
+    re.IGNORECASE,
+)
+
+
+def respelled(time_units: str) -> str:
+    """One spelling for "hours since 2020-01-01" and "hour since 2020-1-1T00:00:00Z", by the gateways' rule."""
+    date, _, calendar = time_units.partition(" (")
+    if not (parts := _SINCE_A_DATE.fullmatch(date)):
+        return time_units
+    unit, *numbers = parts.groups("0")
+    return "{}s since {}-{}-{} {}:{}:{}".format(unit.lower(), *map(int, numbers)) + calendar

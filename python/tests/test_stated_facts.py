@@ -1,0 +1,212 @@
+"""What a file states of its place, time and values is used, or the load is refused."""
+
+from pathlib import Path
+
+import h5py
+import netCDF4
+import numpy as np
+import pytest
+import xarray
+import yt
+from astropy.io import fits
+from test_readers import needs_newer_libraries, read_with_newer_libraries
+from test_volume import RAMP, whole
+from test_vtk_titles import BODY
+
+from dlvr import BadVolume, Volume, from_spherical, from_yt, join_parts, open_volume
+from dlvr.readers import open_timesteps
+from dlvr.series import as_volumes
+
+
+@pytest.fixture(autouse=True)
+def _in_a_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def hdf5(path, arrays, **attributes):
+    with h5py.File(path, "w") as file:
+        file.update(arrays)
+        file.attrs.update(attributes)
+    return path
+
+
+def ranks(names, **attributes):
+    return [hdf5(name, {"rho": RAMP + n}, offset=[3 * n, 0, 0], **attributes) for n, name in enumerate(names)]
+
+
+def joined(files, **options):
+    return join_parts(files, offsets="offset", spacing=(1, 1, 1), axes="zyx", **options)
+
+
+def test_one_rank_may_state_the_time_for_all():
+    files = ranks("abc")
+    with h5py.File("b", "a") as file:
+        file.attrs["time"] = 0.3
+    assert [(volume.shape, volume.time) for volume in joined(files)] == [((5, 4, 9), 0.3)]
+    with h5py.File("c", "a") as file:
+        file.attrs["time"] = 0.4
+    with pytest.raises(BadVolume, match="states no time"):
+        joined(files)
+
+
+def test_ranks_whose_times_differ_are_no_timesteps():
+    files = [hdf5(name, {"rho": RAMP}, offset=[3 * n, 0, 0], time=1 + n * 1e-9) for n, name in enumerate("ab")]
+    with pytest.raises(BadVolume, match="other times"):
+        joined(files)
+
+
+@pytest.mark.parametrize(("names", "stated"), [("ab", {"dims": [9, 4, 5]}), (["rank0", "rank2"], {})])
+def test_an_absent_outer_layer_of_parts_is_refused(names, stated):
+    with pytest.raises(BadVolume, match="--sparse"):
+        whole(*joined(ranks(names, **stated)))
+    assert whole(*joined(list(names), sparse=True)).shape == (5, 4, 6)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they are the files of a whole, smaller run")
+def test_the_last_ranks_are_missed_where_no_file_states_the_whole():
+    with pytest.raises(BadVolume):
+        whole(*joined(ranks(["rank0", "rank1", "rank2"])[:2]))
+
+
+@pytest.mark.parametrize(
+    ("name", "links"),
+    [
+        ("rho", {"rho": h5py.ExternalLink("values.h5", "/step/rho")}),
+        ("gas/rho", {"gas": h5py.ExternalLink("values.h5", "/step")}),
+        (None, {"rho": h5py.ExternalLink("values.h5", "/step/rho")}),
+    ],
+)
+def test_what_lies_around_an_external_link_counts(name, links):
+    hdf5("values.h5", {"step/rho": RAMP})
+    lines = {"x": 2.0 * np.arange(3), "y": np.arange(4.0), "z": -np.arange(5.0)}
+    volume = open_volume(hdf5("a.h5", lines | links, time=0.5), name)
+    np.testing.assert_array_equal(whole(volume), RAMP[::-1])
+    assert (volume.spacing, volume.time) == ([2, 1, 1], 0.5)
+    with pytest.raises(BadVolume, match="dx"):
+        open_volume(hdf5("b.h5", links, dx=0.5), name)
+
+
+def test_what_lies_around_a_soft_links_target_counts():
+    assert open_volume(hdf5("a.h5", {"s/rho": RAMP, "s/time": 2.0, "last": h5py.SoftLink("/s/rho")}), "last").time == 2
+
+
+def test_a_restarted_run_keeps_its_times():
+    def series(path, times):
+        return as_volumes(open_timesteps(hdf5(path, {"time": times, "rho": np.add.outer(times, RAMP)})), {})
+
+    assert [(it.time, whole(it).min()) for it in series("a.h5", [0, 2, 1.5])] == [(0, 0), (1.5, 1.5), (2, 2)]
+    with pytest.raises(BadVolume, match="both state the time 1"):
+        series("b.h5", [0, 1, 1.0])
+
+
+@pytest.mark.parametrize("spelling", ["units", "unit", "Units"])
+def test_angles_may_be_in_degrees(spelling):
+    lines = {"r": np.arange(6.0), "theta": np.linspace(0, np.pi, 5), "phi": np.linspace(0, 6, 4)}
+    with h5py.File(hdf5("a.h5", lines | {"rho": RAMP}), "a") as file:
+        file["phi"].attrs[spelling] = "deg"
+    volume = from_spherical("a.h5", r="r", theta="theta", phi="phi", axes="xyz")
+    assert np.isfinite(whole(volume)).mean() == pytest.approx(np.pi / 6 / 60, rel=0.1)
+
+
+@pytest.mark.parametrize("limits", [{"valid_range": np.int16([0, 255])}, {"valid_min": 0, "valid_max": 255}])
+def test_a_valid_range_can_make_bytes_unsigned(limits):
+    stored = (RAMP % 256).astype("u1").view("i1")
+    xarray.DataArray(stored, dims=tuple("zyx"), name="rho", attrs=limits).to_netcdf("a.nc", format="NETCDF3_CLASSIC")
+    with netCDF4.Dataset("a.nc", "a") as file:
+        file["rho"].scale_factor = 0.5
+    np.testing.assert_array_equal(whole(open_volume("a.nc")), RAMP % 256 / 2)
+    with xarray.open_dataarray("a.nc") as array, pytest.raises(BadVolume, match="open_volume"):
+        Volume(array)
+
+
+def with_bounds(z, bounds):
+    lines = {"z": ("z", z, {"bounds": "z_bnds"}), "y": np.arange(4.0), "x": np.arange(3.0)}
+    xarray.Dataset({"rho": (tuple("zyx"), RAMP), "z_bnds": (("z", "n"), np.transpose(bounds))}, lines).to_netcdf("a.nc")
+    return "a.nc"
+
+
+@pytest.mark.parametrize("z", [2.0 * np.arange(5), 2.0 * np.arange(5)[::-1]])
+def test_bounds_place_the_cells(z):
+    assert open_volume(with_bounds(z, [z, z + 2])).origin[2] == 0
+    Path("a.nc").unlink()
+    assert open_volume(with_bounds(z, np.clip([z - 1, z + 1], 0, 8))).origin[2] == -1
+
+
+def test_bounds_place_the_cells_of_an_array_of_xarray():
+    z = 2.0 * np.arange(5)
+    rho = xarray.load_dataset(with_bounds(z, [z, z + 2])).rho
+    assert [Volume(array).origin[2] for array in (rho, 2 * rho[1:])] == [0, 2]
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8", "i4"])
+def test_the_blanks_of_fits_in_tiles_are_no_data(dtype):
+    values = np.random.default_rng(1).normal(0, 100, (3, 4, 32)).astype(dtype)
+    values[1, 2, 3] = -999 if dtype == "i4" else np.nan
+    fits.HDUList([fits.PrimaryHDU(), fits.CompImageHDU(values.copy())]).writeto("a.fits")
+    with fits.open("a.fits", "update", disable_image_compression=True) as hdus:
+        hdus[1].header["ZBLANK"] = -999 if dtype == "i4" else -2147483647
+    np.testing.assert_allclose(whole(open_volume("a.fits")), np.where(values == -999, np.nan, values), atol=10)
+
+
+@needs_newer_libraries
+def test_nrrd_keeps_its_origin_units_and_packing(tmp_path):
+    writing = """
+import nrrd
+space = {"space dimension": 3, "space origin": [-15] * 3, "space units": ["km"] * 3}
+for stated in space, {"axis maxs": [-10, -8, -6], "units": ["km"] * 3}:
+    header = {"spacings": [2] * 3, "old min": -1.0, "old max": 511.0} | stated
+    nrrd.write("volume", (ramp // 2).astype("u1"), header, index_order="C")
+    volume = dlvr.open_volume("volume")
+    assert (volume.origin, volume.length_units) == ([-16] * 3, "km")"""
+    np.testing.assert_array_equal(read_with_newer_libraries(tmp_path, writing)["values"], RAMP // 2 * 2)
+
+
+@needs_newer_libraries
+def test_nrrd_as_text_of_a_fixed_layout_needs_no_last_newline(tmp_path):
+    Path("volume").write_text("NRRD0004\ntype: float\ndimension: 3\nsizes: 2 1 1\nencoding: ascii\n\n1.50 2.25")
+    assert read_with_newer_libraries(tmp_path, "")["values"].tolist() == [[[1.5, 2.25]]]
+
+
+@pytest.mark.parametrize(
+    ("title", "time"),
+    [
+        ("2020-01-31 time=1405", (None, "")),
+        ("date=20200131, time=14.05", (None, "")),
+        ("time=1405 UTC", (None, "")),
+        ("local time=14.05", (None, "")),
+        ("2020-01-31 time=2.5", (2.5, "")),
+        ("time=900 ms", (900, "ms")),
+        ("time=3 d=4", (3, "")),
+    ],
+)
+def test_a_vtk_title_gives_its_unit_of_time_but_no_time_of_day(title, time):
+    Path("a.vtk").write_text(f"# vtk DataFile Version 3.0\n{title}\n{BODY}")
+    assert ((volume := open_volume("a.vtk")).time, volume.time_units) == time
+
+
+def plotfile(cells, lengths, is_spherical=False):
+    """AMReX's, with one grid of ones."""
+    Path("plt/Level_0").mkdir(parents=True)
+    first, last = (f"({','.join(map(str, corner))})" for corner in ([0] * len(cells), np.subtract(cells, 1)))
+    box = f"({first} {last} {first})"
+    low, high, steps = (" ".join(map(str, row)) for row in ([0.0] * len(cells), lengths, np.divide(lengths, cells)))
+    head = f"HyperCLaw-V1.1\n1\nrho\n{len(cells)}\n0\n0\n{low}\n{high}\n\n{box}\n0\n{steps}\n{2 * is_spherical}\n0\n"
+    Path("plt/Header").write_text(head + "0 1 0\n0\n" + "".join(f"0 {end}\n" for end in lengths) + "Level_0/Cell\n")
+    Path("plt/Level_0/Cell_H").write_text(f"1\n0\n1\n0\n(1 0\n{box}\n)\n1\nFabOnDisk: Cell_D_0 0\n")
+    doubles = "((8, (64 11 52 0 1 12 0 1023)),(8, (8 7 6 5 4 3 2 1)))"
+    Path("plt/Level_0/Cell_D_0").write_bytes(f"FAB {doubles}{box} 1\n".encode() + np.ones(cells).tobytes())
+    return yt.load(Path("plt").absolute())
+
+
+def test_an_axisymmetric_run_fills_the_ball():
+    volume = from_yt(plotfile([16, 8], [10.0, np.pi], is_spherical=True), ("boxlib", "rho"), side=32)
+    assert np.isfinite(whole(volume)).mean() == pytest.approx(np.pi / 6, rel=0.02)
+
+
+def test_a_level_may_be_finer_than_a_plotfiles_finest():
+    volume = from_yt(plotfile([4] * 3, [1.0] * 3), ("boxlib", "rho"), 2)
+    np.testing.assert_array_equal(whole(volume), np.ones((16,) * 3))
+
+
+def test_a_flat_plotfile_is_one_cell_deep():
+    assert from_yt(plotfile([4, 4], [4e8, 8e8]), ("boxlib", "rho")).spacing == [1e8, 2e8, 1e8]

@@ -1,0 +1,82 @@
+"""One rule says what may join a dataset: in one series, by appending, or with --first-timestep."""
+
+import numpy as np
+import pytest
+
+from import_routes import NAMES, RAMP, Routes, field, hdf5
+from read_back import read_back
+
+WAYS = {
+    "append": lambda n: ("--append", "--first-timestep", n),
+    "fill": lambda n: ("--timesteps", 2, "--first-timestep", n),
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(holders=3)
+
+
+@pytest.fixture(params=["run_native", "run_python"])
+def ingest(request, cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return getattr(Routes(cluster), request.param)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "is_one_field"),
+    [
+        ("gas/density", "dust/density", False),
+        ("fluid1/rho", "fluid2/rho", False),
+        ("rho_0000", "rho_0001", True),
+        ("t0/rho", "t1/rho", True),
+    ],
+)
+def test_every_way_draws_the_same_line_between_fields(ingest, first, second, is_one_field):
+    files = hdf5("a.h5", {first: RAMP}), hdf5("b.h5", {second: -RAMP})
+    assert (ingest(next(NAMES), *files)[0] == 0) == is_one_field
+    for way in WAYS.values():
+        name = next(NAMES)
+        assert ingest(name, *way(0), "a.h5")[0] == 0
+        status, said = ingest(name, *way(1), "b.h5")
+        assert (status == 0, "the dataset holds" not in said) == (is_one_field,) * 2, said
+        if not is_one_field:
+            assert ingest(name, *way(1), "--field", first.rpartition("/")[2], "b.h5")[0] == 0
+
+
+@pytest.mark.parametrize("way", WAYS.values(), ids=WAYS)
+def test_a_cube_keeps_its_order_of_axes(ingest, way):
+    np.save("a.npy", RAMP[:3, :3])
+    name = next(NAMES)
+    assert ingest(name, *way(0), "--axes", "xyz", "a.npy")[0] == 0
+    assert "another order" in ingest(name, *way(1), "--axes", "yxz", "a.npy")[1]
+    assert ingest(name, *way(1), "--axes", "xyz", "a.npy")[0] == 0
+
+
+@pytest.mark.parametrize("way", WAYS.values(), ids=WAYS)
+def test_a_file_in_other_units_joins_bare_values_converted(cluster, ingest, way):
+    np.save("a.npy", RAMP)
+    field(1000 * RAMP).assign_attrs(units="kg/m^3").to_netcdf("b.nc")
+    name = next(NAMES)
+    for timestep, path in enumerate(["a.npy", "b.nc"]):
+        assert ingest(name, *way(timestep), "--field", "rho", "--units", "g/cm^3", path)[0] == 0
+        np.testing.assert_allclose(read_back(cluster, name, timestep), RAMP, rtol=1e-6)
+
+
+def test_a_file_never_lands_under_another_time(cluster, ingest):
+    files = [hdf5(f"s{n}.h5", {"rho": RAMP + n}, time=time) for n, time in enumerate([0.1, 0.2, 0.3])]
+    assert "out of order" in ingest(next(NAMES), "--times", "100,200,300", *files[::-1])[1]
+    first = next(NAMES)
+    assert ingest(first, *files)[0] == 0
+    options = (name := next(NAMES)), "--beside", first, "--timesteps", 3, "--first-timestep", 1
+    assert "has 0.2 for that timestep" in ingest(*options, files[2])[1]
+    assert ingest(*options, files[1])[0] == 0
+    dataset = cluster.call("GET", f"/v1/datasets/{name}").json()
+    assert (dataset["times"], dataset["ready"]) == ([0.1, 0.2, 0.3], [1])
+
+
+def test_a_number_is_read_to_the_bit(cluster, ingest):
+    np.save("a.npy", RAMP)
+    ingest(name := next(NAMES), "--append", "--time", "0.781472", "--spacing", "1,0.783387,1", "a.npy")
+    dataset = cluster.call("GET", f"/v1/datasets/{name}").json()
+    assert (dataset["times"], dataset["spacing"]) == ([0.781472], [1, 0.783387, 1])

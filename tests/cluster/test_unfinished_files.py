@@ -1,0 +1,110 @@
+"""A file that is half written, or that changes, is refused in every format. A true background loads."""
+
+import subprocess
+from pathlib import Path
+
+import h5py
+import numpy as np
+import pytest
+import zarr
+from astropy.io import fits
+
+from harness import DLVR
+from import_routes import Routes
+
+DENSE = 1 + np.random.default_rng(1).random((48, 48, 48), "f4")
+BALL = DENSE * (np.linalg.norm(np.indices(DENSE.shape) - 24, axis=0) < 15)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(holders=3)
+
+
+@pytest.fixture
+def routes(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return Routes(cluster)
+
+
+def loads(routes, values, planes, *options):
+    """Of files that were sized first, and have only these planes."""
+    np.save("a.npy", values)
+    Path("a.bov").write_text("DATA_FILE: a.raw\nDATA_SIZE: 48 48 48\nDATA_FORMAT: FLOAT\n")
+    heads = {"a.npy": Path("a.npy").read_bytes()[: -values.nbytes], "a.raw": b""}
+    for name, head in (heads | {"a.fits": fits.PrimaryHDU(values).header.tostring().encode()}).items():
+        with open(name, "wb") as file:
+            file.write(head)
+            file.truncate(len(head) + values.nbytes + (-values.nbytes % 2880 if name == "a.fits" else 0))
+            for plane in planes:
+                file.seek(len(head) + plane * values[0].nbytes)
+                file.write(values[plane].astype(">f4" if name == "a.fits" else "<f4"))
+    raw = "--shape", "48,48,48", "--type", "f4", "a.raw"
+    others = (routes.python(*options, name) for name in ("a.bov", "a.fits"))
+    return *routes.commands(*options, "a.npy"), routes.native(*options, *raw), *others
+
+
+@pytest.mark.parametrize(
+    ("values", "planes"),
+    [(DENSE, range(24)), (DENSE, range(47)), (DENSE, [*range(9), *range(20, 48)]), (BALL, range(24)), (BALL, [])],
+    ids=["half", "all but one", "a gap", "half of a ball", "none"],
+)
+def test_a_file_that_was_sized_first_must_be_filled(routes, values, planes):
+    for result in loads(routes, values, planes):
+        result.check_refused("incomplete", "--sparse")
+
+
+def test_a_copy_without_holes_needs_the_users_word(routes):
+    half = DENSE * (np.arange(48) < 24)[:, None, None]
+    np.save("fortran.npy", half.T)
+    for result in *loads(routes, half, range(48)), *routes.commands("fortran.npy"):
+        result.check_refused("incomplete", "--sparse")
+    routes.upload(np.load("a.npy", mmap_mode="r")).check_refused("incomplete")
+    for result in loads(routes, half, range(48), "--sparse"):
+        result.check(half)
+
+
+@pytest.mark.parametrize("planes", [range(48), range(10, 39)], ids=["written", "skipped"])
+def test_an_empty_background_loads(routes, planes):
+    values = BALL.copy()
+    values[10:39, ::8, 20] = 1
+    for result in loads(routes, values, planes):
+        result.check(values)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file is that of a whole field around an obstacle")
+def test_a_box_that_one_rank_never_wrote_is_refused_without_a_hole(routes):
+    values = DENSE.copy()
+    values[24:, :24, :24] = 0
+    np.save("a.npy", values)
+    routes.python("a.npy").check_refused()
+
+
+def test_an_absent_chunk_is_refused_though_it_reads_as_no_data(routes):
+    layout = {"shape": DENSE.shape, "dtype": "f4", "chunks": (24, 48, 48)}
+    zarr.open("store", "w", fill_value=np.nan, **layout)[:24] = DENSE[:24]
+    for name, chunks in ("chunked.h5", layout["chunks"]), ("plain.h5", None):
+        with h5py.File(name, "w") as file:
+            file.create_dataset("rho", fillvalue=np.nan, **layout | {"chunks": chunks})[:24] = DENSE[:24]
+    for name in "store", "chunked.h5", "plain.h5":
+        routes.python(name).check_refused("--sparse")
+        routes.python("--sparse", name).check(np.where(np.arange(48)[:, None, None] < 24, DENSE, np.nan))
+
+
+def test_zarr_may_leave_out_the_chunks_of_a_mask(routes):
+    masked = np.where(BALL > 0, BALL, np.nan)
+    zarr.array(masked, chunks=8, fill_value=np.nan, store="store", write_empty_chunks=False)
+    routes.python("store").check(masked)
+
+
+def test_a_mapped_file_that_changes_never_becomes_ready(cluster, tmp_path):
+    """Pages that are dirty already leave the file's time as it is."""
+    state = np.lib.format.open_memmap(tmp_path / "a.npy", "w+", "f4", (128, 128, 128))
+    state[:] = 1
+    words = "ingest", "--dir", cluster.dir, "--dataset", "run", "--memory-mb", "1", "--wait", "0", state.filename
+    with subprocess.Popen([DLVR, *words], stderr=subprocess.PIPE, text=True) as loader:
+        while loader.poll() is None:
+            state[::16, ::16, ::16] += 1
+        assert "has changed" in loader.stderr.read()
+    assert loader.returncode == 2
+    assert not cluster.call("GET", "/v1/datasets/run").json().get("ready")
