@@ -204,7 +204,7 @@ paths:
         - {name: check_copies, in: query, description: Also ask the holders., schema: {type: string}}
       responses:
         "200":
-          description: Their ids, rising. `lacking_copies` has those that fewer than three holders read back in time.
+          description: Their ids, rising. `lacking_copies` has those with fewer than three good, live copies, and `unchecked` those that the holders had no time to read back, in about 5 s.
           content:
             application/json:
               schema:
@@ -212,6 +212,7 @@ paths:
                 properties:
                   saved: {type: array, items: {type: integer}}
                   lacking_copies: {type: array, items: {type: integer}}
+                  unchecked: {type: array, items: {type: integer}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/datasets/{name}/timesteps/{timestep}/histogram:
     get:

@@ -184,7 +184,8 @@ class Upload:
         if not compare_all:
             begun = [piece for piece in self._pieces if not saved.isdisjoint(piece.blocks)]
             sample = begun[:: math.ceil(len(begun) / _SAMPLED_PIECES) or 1]
-            compared = saved & set(known["lacking_copies"]).union(*(piece.blocks for piece in sample))
+            doubtful = {*known["lacking_copies"], *known.get("unchecked", ())}
+            compared = saved & doubtful.union(*(piece.blocks for piece in sample))
         self._send(timestep, snapshot, compared, count)
         count(len(saved) - len(compared))
         return np.array(known["saved"], np.uint32)

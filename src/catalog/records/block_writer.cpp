@@ -12,13 +12,17 @@ namespace {
 
 constexpr size_t kPageBytes = kPageBlocks * (sizeof(Summary) + sizeof(Fingerprint) + 3 * kCopies) + 256;
 constexpr size_t kPagesPerTxn = std::min(kMaxTxnOperations / 2 - 2, kMaxTxnBytes / kPageBytes);
-// Every member keeps the last 7,000 transactions in memory.
-constexpr size_t kPagesOfSummariesPerTxn = 16;
+static_assert(kPagesPerTxn >= kPagesOfSummariesPerTxn);
 constexpr Duration kContentionTimeout = std::chrono::seconds(20);
 
 KeyValue only(const std::vector<KeyValue>& range) { return range.empty() ? KeyValue() : range[0]; }
 
 }  // namespace
+
+struct BlockWriter::Draft {
+  ReplicasPage page;
+  std::string summaries;
+};
 
 Fault no_such_dataset(const std::string& name) {
   return {FaultKind::not_found, "no_such_dataset", "dataset: there is none named \"" + name + "\""};
@@ -33,8 +37,11 @@ Async<std::vector<ChangeOutcome>> BlockWriter::write(DatasetPtr dataset, uint32_
 
   const TimestepKey key{dataset->id, timestep};
   const auto [entry, first] = waiting_.try_emplace(key);
+  std::set<uint32_t> numbers;
+  for (const BlockChange& change : request->changes) numbers.insert(change.block / kPageBlocks);
   for (size_t i = 0; i < request->changes.size(); ++i) {
-    entry->second[request->changes[i].block / kPageBlocks].push_back({request, i});
+    if (!request->changes[i].is_joint) numbers = {request->changes[i].block / kPageBlocks};
+    entry->second[numbers].push_back({request, i});
   }
   if (first) spawn(loop_, flush(dataset, key));
 
@@ -71,10 +78,16 @@ Async<> BlockWriter::write_some(const DatasetEntry& dataset, TimestepKey timeste
   const Time deadline = Clock::now() + kContentionTimeout;
   std::minstd_rand random(std::random_device{}());
   const bool has_summaries = std::ranges::any_of(waiting, [](const auto& page) { return saves(page.second); });
-  size_t count = std::min(has_summaries ? kPagesOfSummariesPerTxn : kPagesPerTxn, waiting.size());
+  const size_t most_pages = has_summaries ? kPagesOfSummariesPerTxn : kPagesPerTxn;
+  size_t count = std::min(most_pages, waiting.size());
   for (int attempt = 0;; ++attempt, count = (count + 1) / 2) {
     Pages pages;
     std::sample(waiting.begin(), waiting.end(), std::inserter(pages, pages.end()), count, random);
+    std::set<uint32_t> numbers;
+    std::erase_if(pages, [&](const auto& entry) {
+      numbers.insert(entry.first.begin(), entry.first.end());
+      return numbers.size() > most_pages;
+    });
     const bool written = co_await try_write(dataset, timestep, pages);
     if (!written) {
       co_await back_off(attempt, deadline);
@@ -90,12 +103,37 @@ Async<> BlockWriter::write_some(const DatasetEntry& dataset, TimestepKey timeste
   }
 }
 
+void BlockWriter::apply_request(std::span<const Item> items, const record::Fence& fence, bool is_closed,
+                                Drafts& drafts) {
+  using enum ChangeOutcome;
+  std::vector<ChangeOutcome>& outcomes = items.front().request->outcomes;
+  Drafts before;
+  for (const Item& item : items) {
+    const uint32_t number = item.change().block / kPageBlocks;
+    Draft& draft = drafts.at(number);
+    if (item.change().is_joint) before.try_emplace(number, draft);
+    outcomes[item.index] = apply(item.change(), fence, is_closed, draft.page, draft.summaries);
+  }
+  if (before.empty() || std::ranges::count(outcomes, done) == std::ssize(outcomes)) return;
+  for (auto& [number, draft] : before) drafts[number] = std::move(draft);
+  const bool has_conflict = std::ranges::count(outcomes, conflict) > 0;
+  for (ChangeOutcome& outcome : outcomes) {
+    if (has_conflict && outcome != conflict) outcome = skipped;
+    if (outcome == done) outcome = fenced;
+  }
+}
+
 Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey timestep, const Pages& pages) {
   const std::string dataset_key = keys::kDatasets + dataset.description.name;
   std::vector<KeyRange> wanted = {{dataset_key}, {keys::kFence}, {keys::kRecovering}, {keys::kBeacon}};
-  for (const auto& [number, items] : pages) {
+  std::map<uint32_t, bool> needs_summaries;
+  for (const auto& [numbers, items] : pages) {
+    for (const Item& item : items)
+      needs_summaries[item.change().block / kPageBlocks] |= item.change().summary.has_value();
+  }
+  for (const auto& [number, has_saves] : needs_summaries) {
     wanted.push_back({keys::of(keys::kReplicas, keys::Page{timestep, number})});
-    if (saves(items)) wanted.push_back({keys::of(keys::kSummaries, keys::Page{timestep, number})});
+    if (has_saves) wanted.push_back({keys::of(keys::kSummaries, keys::Page{timestep, number})});
   }
   const Snapshot snapshot = co_await catalog_.etcd().read(wanted);
   std::map<std::string, KeyValue> found;
@@ -110,20 +148,30 @@ Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey time
   std::vector<size_t> to_pack;
   for (const std::string& key : {dataset_key, keys::kFence, keys::kRecovering})
     txn.unchanged.emplace_back(key, found[key].revision);
-  for (const auto& [number, items] : pages) {
+  const auto stored_page = [&](uint32_t number) {
+    return ReplicasPage::decode(found[keys::of(keys::kReplicas, keys::Page{timestep, number})].value,
+                                page_size(dataset.description.geometry.block_count(), number));
+  };
+  Drafts drafts;
+  for (const auto& [number, has_saves] : needs_summaries)
+    drafts[number] = {stored_page(number),
+                      std::move(found[keys::of(keys::kSummaries, keys::Page{timestep, number})].value)};
+  for (const auto& [numbers, items] : pages) {
+    for (auto first = items.begin(), end = first; first != items.end(); first = end) {
+      end = std::find_if(first, items.end(), [&](const Item& item) { return item.request != first->request; });
+      apply_request({first, end}, fence, is_closed(state, dataset), drafts);
+    }
+  }
+  for (auto& [number, draft] : drafts) {
+    auto& [page, summaries] = draft;
     const std::string replicas_key = keys::of(keys::kReplicas, keys::Page{timestep, number});
     const std::string summaries_key = keys::of(keys::kSummaries, keys::Page{timestep, number});
-    const BlockId size = page_size(dataset.description.geometry.block_count(), number);
-    const ReplicasPage before = ReplicasPage::decode(found[replicas_key].value, size);
-    ReplicasPage page = before;
-    std::string& summaries = found[summaries_key].value;
-    for (const Item& item : items)
-      item.request->outcomes[item.index] = apply(item.change(), fence, is_closed(state, dataset), page, summaries);
-    if (page.replicas == before.replicas) continue;
+    if (page.replicas == stored_page(number).replicas) continue;
     txn.unchanged.emplace_back(replicas_key, found[replicas_key].revision);
     txn.puts.push_back({replicas_key, page.encode()});
     if (summaries.empty()) continue;
-    if (size == kPageBlocks && std::ranges::all_of(page.replicas, is_saved)) to_pack.push_back(txn.puts.size());
+    if (page.replicas.size() == kPageBlocks && std::ranges::all_of(page.replicas, is_saved))
+      to_pack.push_back(txn.puts.size());
     txn.puts.push_back({summaries_key, std::move(summaries)});
   }
   const auto pack = [&] {

@@ -2,11 +2,16 @@
 
 #include <map>
 #include <memory>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "catalog/records/catalog.h"
 
 namespace dlvr {
+
+// The most that joint changes may span. Every member keeps the last 7,000 transactions in memory.
+constexpr size_t kPagesOfSummariesPerTxn = 16;
 
 // Writes changes to blocks into the catalog. Those that arrive during one transaction share the next.
 class BlockWriter {
@@ -14,7 +19,7 @@ class BlockWriter {
   BlockWriter(asio::io_context& loop, Catalog& catalog) : loop_(loop), catalog_(catalog) {}
 
   // Gives an outcome for each change, once the replica shows it. Throws a not_found Fault if the dataset has been
-  // deleted. After any Fault, each of the changes may or may not have been made.
+  // deleted. After any Fault, each of the changes may or may not have been made. Either all are joint, or none.
   Async<std::vector<ChangeOutcome>> write(DatasetPtr dataset, uint32_t timestep, std::vector<BlockChange> changes);
 
  private:
@@ -30,9 +35,13 @@ class BlockWriter {
     size_t index;
     const BlockChange& change() const { return request->changes[index]; }
   };
-  using Pages = std::map<uint32_t, std::vector<Item>>;  // By page number.
+  // By the numbers of the pages that must be written together. Each request's items lie side by side.
+  using Pages = std::map<std::set<uint32_t>, std::vector<Item>>;
+  struct Draft;
+  using Drafts = std::map<uint32_t, Draft>;
 
   static bool saves(const std::vector<Item>& items);
+  static void apply_request(std::span<const Item> items, const record::Fence& fence, bool is_closed, Drafts& drafts);
   Async<> flush(DatasetPtr dataset, TimestepKey timestep);
   Async<> write_some(const DatasetEntry& dataset, TimestepKey timestep, Pages& waiting);
   Async<bool> try_write(const DatasetEntry& dataset, TimestepKey timestep, const Pages& pages);

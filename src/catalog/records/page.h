@@ -45,6 +45,7 @@ struct BlockChange {
   std::optional<Summary> summary;  // To save it.
   Replicas from{};                 // To move it: its replicas until now.
   bool is_upload = false;          // It then saves nothing in a dataset that is closed: see recovering.h.
+  bool is_joint = false;           // It is made only if all that are written with it are.
 };
 
 enum class ChangeOutcome {
@@ -52,6 +53,7 @@ enum class ChangeOutcome {
   conflict,  // It is saved with other content, or it has moved meanwhile.
   fenced,    // The new replicas must confirm their copies again.
   closed,    // The catalog may have forgotten that it is saved.
+  skipped,   // It is joint, and another has a conflict.
 };
 
 // `summaries` is the page of the same number, and is not touched by a move.

@@ -10,6 +10,8 @@
 
 namespace dlvr {
 
+std::string catalog_member_name(size_t number) { return fmt::format("cat{}", number); }
+
 std::string catalog_terms(const std::filesystem::path& admin_token_file, const NodeConfig& shared) {
   const std::string nodes = fmt::format("{};{}", fmt::join(shared.catalog.peers, ","), fmt::join(shared.revoked, ","));
   return hash_of_token_in(admin_token_file) + " " + hash_of_token(nodes);

@@ -10,6 +10,8 @@
 
 namespace dlvr {
 
+std::string catalog_member_name(size_t number);
+
 std::string catalog_terms(const std::filesystem::path& admin_token_file, const NodeConfig& shared);
 
 // The hash of the admin token in this gateway's terms. Throws a Fault if its file holds another token, or its keys are

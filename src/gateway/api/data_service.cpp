@@ -16,6 +16,7 @@
 #include "gateway/blocks/reading.h"
 #include "gateway/blocks/reading_back.h"
 #include "gateway/blocks/saving.h"
+#include "gateway/cluster/member_names.h"
 #include "gateway/cluster/status.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recovery.h"
@@ -335,8 +336,9 @@ Async<Listing<SavedBlocks>> DataService::saved_blocks(BlockPath path, bool check
     if (is_saved(block_table.replicas()[block])) blocks.saved.push_back(block);
   }
   if (check_copies) {
-    const std::set<BlockId> lacking = co_await lacking_copies(parts_->context, block_table, blocks.saved);
-    blocks.lacking_copies.assign(lacking.begin(), lacking.end());
+    const CheckedCopies found = co_await check_copies_of(parts_->context, block_table, blocks.saved);
+    blocks.lacking_copies.assign(found.lacking.begin(), found.lacking.end());
+    blocks.unchecked.assign(found.unchecked.begin(), found.unchecked.end());
   }
   co_return Listing<SavedBlocks>{std::move(blocks), found.freshness};
 }
@@ -474,6 +476,7 @@ Async<DrainProgress> DataService::check_drain(std::string holder, Permit permit)
   co_return DrainProgress{.remark = "waiting until most holders, in three groups, have noted that it has left"};
 }
 Async<bool> DataService::revoke_holder(std::string holder, Permit permit) {
+  require_no_member(parts_->context, holder);
   co_await dlvr::revoke_holder(parts_->revocations, holder, std::move(permit));
   co_await parts_->revocation_copies.spread();
   co_return !parts_->context.catalog.directory().holders.at(holder).address().empty();

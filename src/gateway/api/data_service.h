@@ -48,7 +48,7 @@ struct Listing {
 
 struct SavedBlocks {
   std::vector<BlockId> saved;
-  std::vector<BlockId> lacking_copies;  // Of those, if asked for.
+  std::vector<BlockId> lacking_copies, unchecked;  // Of those, if asked for.
 };
 
 struct FrameLimit {

@@ -165,6 +165,7 @@ Async<Answer> get_timestep(Call& call) {
   const auto write = [check_copies](const SavedBlocks& blocks) {
     Json json = {{"saved", blocks.saved}};
     if (check_copies) json["lacking_copies"] = blocks.lacking_copies;
+    if (check_copies) json["unchecked"] = blocks.unchecked;
     return json;
   };
   co_return co_await answer_with(call, co_await call.api.data.saved_blocks(path, check_copies), write);

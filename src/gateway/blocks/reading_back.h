@@ -15,8 +15,16 @@ size_t blocks_for_each_call(const Geometry& geometry);
 Async<std::set<BlockId>> read_back(Roster& roster, HolderId holder, Geometry geometry, wire::BlockSet blocks,
                                    Duration patience);
 
-// Those of `blocks` that are saved, but that not all three replicas read back within some seconds. Each begins with the
-// first, so a caller that asks again for the rest makes progress.
+struct CheckedCopies {
+  std::set<BlockId> lacking;    // A holder is down, or has no good copy.
+  std::set<BlockId> unchecked;  // Of the others, those that some holder has not read back in time.
+};
+
+// Has the replicas read back those of `blocks` that are saved, for some seconds. Each begins with the first, so a
+// caller that asks again for the rest makes progress.
+Async<CheckedCopies> check_copies_of(Context& context, BlockTable block_table, std::vector<BlockId> blocks);
+
+// Both kinds together, for a caller that makes those blocks again.
 Async<std::set<BlockId>> lacking_copies(Context& context, BlockTable block_table, std::vector<BlockId> blocks);
 
 }  // namespace dlvr

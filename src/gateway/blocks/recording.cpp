@@ -80,6 +80,10 @@ Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset
     confirmed_in.reset();
     refuse_draining(context.roster, changes, open, adopted, results);
     std::erase_if(open, [&](size_t index) { return !results[index].unconfirmed.empty(); });
+    if (changes.front().is_joint && open.size() < changes.size()) {
+      for (const size_t index : open) results[index].skipped = true;
+      co_return Indices();
+    }
     if (upload) upload->require_standing(context.catalog.directory());
 
     std::vector<BlockChange> confirmed;
@@ -89,6 +93,7 @@ Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset
     Indices fenced;
     for (size_t i = 0; i < open.size(); ++i) {
       results[open[i]].conflict = outcomes[i] == ChangeOutcome::conflict;
+      results[open[i]].skipped = outcomes[i] == ChangeOutcome::skipped;
       if (outcomes[i] == ChangeOutcome::fenced || outcomes[i] == ChangeOutcome::closed) fenced.push_back(open[i]);
     }
     co_return fenced;

@@ -7,10 +7,10 @@
 namespace dlvr {
 
 struct Recorded {
-  bool done() const { return !conflict && unconfirmed.empty(); }
+  bool done() const { return !conflict && !skipped && unconfirmed.empty(); }
 
-  bool conflict = false;              // See ChangeOutcome.
-  std::vector<HolderId> unconfirmed;  // These new replicas lack the block, did not answer, or are draining.
+  bool conflict = false, skipped = false;  // See ChangeOutcome.
+  std::vector<HolderId> unconfirmed;       // These new replicas lack the block, did not answer, or are draining.
 };
 
 // The only way into the catalog for a copy: its holder confirms it, and then it is recorded unless a fence has been

@@ -71,37 +71,80 @@ Async<uint64_t> put_on(Roster& roster, wire::PutBlocks put, Attachment voxels, H
   co_return reply.message.room_bytes();
 }
 
-Async<> save_cube(Context& context, const UploadTarget& target, PreparedBlocks prepared, Replicas preferred) {
+// A block that is to be recorded, and what puts it on its holders.
+struct Pending {
+  BlockChange change;
+  std::shared_ptr<ReplicaWriter> writer;
+};
+
+void add_cube(Context& context, const UploadTarget& target, PreparedBlocks prepared, const Replicas& preferred,
+              std::vector<Pending>& pending) {
   BlockBatch& batch = prepared.batch;
-  std::vector<BlockChange> changes;
-  changes.reserve(batch.blocks.size());
-  for (const PackedBlock& packed : batch.blocks) {
-    changes.push_back({.block = packed.block, .fingerprint = packed.fingerprint, .summary = packed.summary});
-  }
-  const uint64_t seed = seed_of(target.key(), prepared.cube);
   const Attachment voxels = Attachment::of(std::move(batch.voxels));
   const auto put = std::bind_front(put_on, std::ref(context.roster), std::move(batch.put), voxels);
-  co_await spread_and_record(context, target,
-                             std::make_shared<ReplicaWriter>(context, put, voxels.size(), preferred, seed),
-                             std::move(changes));
+  const auto writer =
+      std::make_shared<ReplicaWriter>(context, put, voxels.size(), preferred, seed_of(target.key(), prepared.cube));
+  for (const PackedBlock& packed : batch.blocks)
+    pending.push_back({{.block = packed.block, .fingerprint = packed.fingerprint, .summary = packed.summary}, writer});
+}
+
+// Gives their joint changes, once each is on three holders.
+Async<std::vector<BlockChange>> spread(std::span<const Pending> blocks) {
+  std::map<ReplicaWriter*, Replicas> replicas;
+  std::vector<ReplicaWriter*> writers;
+  for (const Pending& block : blocks) {
+    if (replicas.try_emplace(block.writer.get()).second) writers.push_back(block.writer.get());
+  }
+  const std::function spread_one = [&](size_t n) -> Async<> {
+    const Replicas holders = co_await writers[n]->spread();
+    replicas[writers[n]] = holders;
+  };
+  co_await for_each_index(writers.size(), writers.size(), spread_one);
+  std::vector<BlockChange> changes;
+  for (const Pending& block : blocks) {
+    BlockChange& change = changes.emplace_back(block.change);
+    change.replicas = replicas[block.writer.get()];
+    change.is_joint = true;
+  }
+  co_return changes;
+}
+
+Async<> record_jointly(Context& context, const UploadTarget& target, std::vector<Pending> blocks) {
+  while (!blocks.empty()) {
+    std::vector<BlockChange> changes = co_await spread(blocks);
+    const std::vector<Recorded> results = co_await record_upload(context, target, std::move(changes));
+    std::vector<Pending> unrecorded;
+    for (size_t n = 0; n < blocks.size(); ++n) {
+      if (results[n].conflict) throw other_content(blocks[n].change.block);
+      if (!results[n].done()) unrecorded.push_back(blocks[n]);
+      for (const HolderId holder : results[n].unconfirmed) blocks[n].writer->reject(holder);
+    }
+    blocks = std::move(unrecorded);
+  }
+}
+
+// Records them in rising order, as many at a time as fit one transaction. Of two uploads of the same blocks, the one
+// that loses the first block in which they differ has then saved only what the other has too.
+Async<> save_in_order(Context& context, const UploadTarget& target, std::vector<Pending> blocks) {
+  co_await spread(blocks);
+  std::map<uint32_t, std::vector<Pending>> pages;
+  for (Pending& block : blocks) pages[block.change.block / kPageBlocks].push_back(std::move(block));
+  for (auto page = pages.begin(); page != pages.end();) {
+    std::vector<Pending> step;
+    for (size_t n = 0; n < kPagesOfSummariesPerTxn && page != pages.end(); ++n, ++page)
+      std::ranges::move(page->second, std::back_inserter(step));
+    co_await record_jointly(context, target, std::move(step));
+  }
 }
 
 }  // namespace
 
 Async<> spread_and_record(Context& context, const UploadTarget& target, std::shared_ptr<ReplicaWriter> replica_writer,
                           std::vector<BlockChange> changes) {
-  while (!changes.empty()) {
-    const Replicas replicas = co_await replica_writer->spread();
-    for (BlockChange& change : changes) change.replicas = replicas;
-    const std::vector<Recorded> results = co_await record_upload(context, target, changes);
-    std::vector<BlockChange> unrecorded;
-    for (size_t n = 0; n < changes.size(); ++n) {
-      if (results[n].conflict) throw other_content(changes[n].block);
-      if (!results[n].done()) unrecorded.push_back(changes[n]);
-      for (const HolderId holder : results[n].unconfirmed) replica_writer->reject(holder);
-    }
-    changes = std::move(unrecorded);
-  }
+  std::vector<Pending> blocks;
+  blocks.reserve(changes.size());
+  for (const BlockChange& change : changes) blocks.push_back({change, replica_writer});
+  co_await save_in_order(context, target, std::move(blocks));
 }
 
 size_t upload_bytes(const Geometry& geometry, BlockId first, BlockId last) {
@@ -131,13 +174,13 @@ Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, Blo
   for (const PreparedBlocks& cube : prepared) require_no_other_content(block_table, cube.batch);
 
   const std::shared_ptr<const Layout> layout = co_await layouts.get(target.dataset, target.timestep);
-  const std::function save = [&](size_t n) -> Async<> {
-    const Replicas recorded = prepared[n].recorded;
+  std::vector<Pending> pending;
+  for (PreparedBlocks& cube : prepared) {
     const Replicas preferred =
-        is_saved(recorded) ? recorded : layout->preferred_replicas(block_table, cubes, prepared[n].cube);
-    co_await save_cube(context, target, std::move(prepared[n]), preferred);
-  };
-  co_await for_each_index(prepared.size(), prepared.size(), save);
+        is_saved(cube.recorded) ? cube.recorded : layout->preferred_replicas(block_table, cubes, cube.cube);
+    add_cube(context, target, std::move(cube), preferred, pending);
+  }
+  co_await save_in_order(context, target, std::move(pending));
 }
 
 }  // namespace dlvr

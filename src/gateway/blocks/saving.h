@@ -13,8 +13,9 @@ namespace dlvr {
 size_t upload_bytes(const Geometry& geometry, BlockId first, BlockId last);
 std::vector<BlockId> uploaded_blocks(const Geometry& geometry, BlockId first, BlockId last);
 
-// Returns once every block is synced on three holders in three groups, and recorded. Each is saved by itself, so some
-// may be saved when it throws. One that is saved already is put again, which replaces any copy that is lost or damaged.
+// Returns once every block is synced on three holders in three groups, and recorded. Of two racing uploads of one box,
+// one wins whole. A box that spans many of the catalog's pages may be saved in part when it throws. One that is saved
+// already is put again, which replaces any copy that is lost or damaged.
 Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, BlockId first, BlockId last,
                     std::string upload);
 

@@ -11,6 +11,7 @@
 
 #include "common/base/fault.h"
 #include "common/base/text_file.h"
+#include "common/node/catalog_terms.h"
 
 namespace dlvr {
 namespace {
@@ -75,8 +76,6 @@ void require_distinct(const std::vector<ListedNode>& nodes) {
 }
 
 }  // namespace
-
-std::string catalog_member_name(size_t number) { return fmt::format("cat{}", number); }
 
 std::vector<ListedNode> read_host_list(const std::filesystem::path& file) {
   std::string text = read_text(file);

@@ -19,8 +19,6 @@ struct ListedNode : MachineOptions {
   std::string place;  // The file and line, for errors.
 };
 
-std::string catalog_member_name(size_t number);
-
 // Throws a bad_input Fault that names the line.
 std::vector<ListedNode> read_host_list(const std::filesystem::path& file);
 
