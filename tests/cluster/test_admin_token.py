@@ -120,6 +120,10 @@ def test_a_revoked_gateway_cannot_reach_the_catalog(site: Site) -> None:
     wait_for(lambda: site.ask(0, *with_lost_keys).returncode == 0, "the catalog")
     shared = site.secrets / "shared.toml"
     shared.write_text('revoked = ["lost"]\n' + shared.read_text())
+    assert "lost is in `revoked`" in site.keys("renew", "--hosts", site.hosts, check=False).stderr
+    issue = "--role", "gateway", "--name", "lost", "--group", "g1", "--host", site.host(1), "-o", site.folder / "new"
+    assert "lost is in `revoked`" in site.keys("issue", *issue, check=False).stderr
+    site.hosts.write_text(site.line(0, "catalog") + site.line(2, "gateway"))
     site.keys("renew", "--hosts", site.hosts)
     site.install(site.host(0))
     wait_for(lambda: site.ask(0, "get", "x").returncode == 0, "the catalog")
@@ -141,7 +145,7 @@ def test_only_a_site_that_0_3_0_made_is_renewed(site: Site) -> None:
     assert "add --made-by-0.3.0" in site.keys(*renew, check=False).stderr
     assert changed() == set()
     assert "new authority" in site.keys(*renew, "--made-by-0.3.0").stdout
-    assert changed() == {"catalog-ca.pem", "catalog-ca.key"}
+    assert changed() == {"catalog-ca.pem", "catalog-ca.key", "former-authorities"}
     site.keys(*renew)
 
 

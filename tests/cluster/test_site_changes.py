@@ -123,7 +123,9 @@ def test_new_keys_drop_no_setting_that_was_added_by_hand(site: Site, monkeypatch
 
 def test_new_keys_let_a_gateway_in_whose_name_the_old_site_had_revoked(site: Site) -> None:
     site.hosts.write_text(site.line(0, "holder=h0") + site.line(1, "catalog") + site.line(2, "gateway=gw0"))
-    site.keys("init", "--hosts", site.hosts, "--set", 'revoked=["gw0", "h0", "gone"]')
+    site.keys("init", "--hosts", site.hosts)
+    shared = site.secrets / "shared.toml"
+    shared.write_text('revoked = ["gw0", "h0", "gone"]\n' + shared.read_text())
     old, site.secrets = site.secrets, site.folder / "another"
     site.secrets.mkdir()
     shutil.copy(old / "shared.toml", site.secrets)

@@ -6,6 +6,7 @@
 
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
+#include "catalog/member/snapshot_check.h"
 #include "common/base/fault.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
@@ -97,27 +98,51 @@ void give_to_owner_of(const fs::path& data_dir, const fs::path& folder) {
   }
 }
 
+// A symbolic link stays, and its target is replaced.
+fs::path file_to_replace(const fs::path& file) {
+  if (fs::exists(file) && !fs::is_regular_file(file))
+    throw Fault(FaultKind::bad_input, "bad_file", file.string() + " is not a regular file");
+  fs::path target = fs::absolute(file);
+  while (fs::is_symlink(target)) target = target.parent_path() / fs::read_symlink(target);
+  return target;
+}
+
 }  // namespace
 
 void back_up_catalog(const NodeConfig& config, const fs::path& file) {
-  const fs::path target = fs::absolute(file);
+  const fs::path target = file_to_replace(file);
   if (!fs::is_directory(target.parent_path())) {
     throw Fault(FaultKind::bad_input, "no_folder", "there is no folder " + target.parent_path().string());
   }
   const Draft draft(target);
-  const fs::path snapshot = draft.folder() / "snapshot";
+  const fs::path snapshot = draft.folder() / "snapshot", best = draft.folder() / "best";
+  std::optional<size_t> fewest_unchecked;
   std::string problem = "none has a quorum";
   for (const std::string& address : config.catalog.endpoints) {
     if (!wait_for(has_quorum(config, address))) continue;  // It would give an old snapshot.
+    size_t unchecked = 0;
     try {
       fetch_snapshot(config, address, snapshot);
+      unchecked = check_snapshot(snapshot);
       require_restorable(snapshot, draft);
     } catch (const Fault& fault) {
       problem = fault.what();
+      fmt::print(stderr, "passing over the member at {}: {}\n", address, problem);
+      fs::remove(snapshot);
+      continue;
+    }
+    const bool is_second = fewest_unchecked.has_value();
+    if (!is_second || unchecked < *fewest_unchecked) {
+      fs::rename(snapshot, best);
+      fewest_unchecked = unchecked;
+    }
+    // A record without a checksum may be one of release 0.2.0, or have lost it to damage.
+    if (unchecked > 0 && !is_second && config.catalog.endpoints.size() > 1) {
+      problem = "one has records without checksums, and there is no other to compare it with";
       continue;
     }
     sync_folder(draft.folder());
-    fs::rename(snapshot, target);
+    fs::rename(best, target);
     sync_folder(draft.folder());  // And so the folder above it.
     return;
   }

@@ -26,6 +26,14 @@ constexpr Duration kPauseAfterFailure = 300ms, kPauseForOperator = 3s;
 constexpr Duration kPortPatience = 10s;
 constexpr int kTriesOfADisk = 3;
 
+// This program reads and writes etcd's own files, whose formats change between its series.
+void require_known_etcd() {
+  const std::string output = output_of({"etcd", "--version"}), version = output.substr(0, output.find('\n'));
+  if (version.starts_with("etcd Version: 3.4.")) return;
+  throw Fault(FaultKind::unavailable, "etcd_version",
+              "a catalog member needs etcd 3.4, as in Debian 12, and the one on its PATH says \"" + version + '"');
+}
+
 // It does not listen, which the others would take for a running etcd.
 bool can_bind(const std::string& address) {
   const HostPort where = HostPort::parse(address);
@@ -127,6 +135,7 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
 
 void run_catalog_member(const NodeConfig& config, CommandLine post_start) {
   become_node(config);
+  require_known_etcd();
   setenv("GOMAXPROCS", "4", 0);  // More threads only add wake-ups at the catalog's rate of writes.
   const Start start = make_disk_fit_to_vote(config);
   note_certificate(config);

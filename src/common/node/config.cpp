@@ -56,6 +56,14 @@ auto to_toml(const T& value) {
   }
 }
 
+template <class T>
+void insert(toml::table& root, std::string_view key, const T& value) {
+  const size_t dot = key.find('.');
+  toml::table& table =
+      dot == std::string_view::npos ? root : *root.emplace<toml::table>(key.substr(0, dot)).first->second.as_table();
+  table.insert(key.substr(dot + 1), to_toml(value));
+}
+
 void assign(NodeConfig& config, const std::string& wanted, const toml::node& value, const fs::path& base) {
   bool known = false;
   for_each_key(config, [&]<class T>(std::string_view key, T& member) {
@@ -123,13 +131,16 @@ void NodeConfig::save(const fs::path& file) const {
   toml::table root;
   size_t index = 0;
   for_each_key(*this, [&]<class T>(std::string_view key, const T& member) {
-    if (member == *static_cast<const T*>(default_members[index++])) return;
-    const size_t dot = key.find('.');
-    toml::table& table =
-        dot == std::string_view::npos ? root : *root.emplace<toml::table>(key.substr(0, dot)).first->second.as_table();
-    table.insert(key.substr(dot + 1), to_toml(member));
+    if (member != *static_cast<const T*>(default_members[index++])) insert(root, key, member);
   });
   write_private_text(file, (std::ostringstream() << root << '\n').str());
+}
+
+std::string NodeConfig::defaults_as_toml() {
+  const NodeConfig defaults;
+  toml::table root;
+  for_each_key(defaults, [&](std::string_view key, const auto& member) { insert(root, key, member); });
+  return (std::ostringstream() << root).str();
 }
 
 void NodeConfig::set(const std::string& assignment) {

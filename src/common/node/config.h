@@ -85,6 +85,8 @@ struct NodeConfig {
   void validate() const;
   // Writes the keys that differ from their defaults.
   void save(const std::filesystem::path& file) const;
+  // Every key with its default, as save() would write it.
+  static std::string defaults_as_toml();
   // Sets one key from "KEY=VALUE". A key without a table is looked up under `policy` too.
   void set(const std::string& assignment);
 };

@@ -19,9 +19,12 @@ std::string hash_of_token(const std::string& token) {
 }
 
 std::string hash_of_token_in(const std::filesystem::path& file) {
-  std::string token;
-  std::istringstream(read_text(file)) >> token;
+  std::string token, more;
+  std::istringstream(read_text(file)) >> token >> more;
   if (token.empty()) throw Fault(FaultKind::bad_input, "bad_config", "there is no token in " + file.string());
+  if (!more.empty())
+    throw Fault(FaultKind::bad_input, "bad_config",
+                "the token in " + file.string() + " must be one word, with no spaces");
   return hash_of_token(token);
 }
 

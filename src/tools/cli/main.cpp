@@ -1,5 +1,8 @@
 #include <fmt/core.h>
 
+#include <cstdio>
+#include <cstring>
+
 #include "common/base/fault.h"
 #include "tools/cli/command.h"
 #include "tools/cli/whole_numbers.h"
@@ -16,9 +19,7 @@ std::string describe_mistake(const CLI::App* program, const CLI::Error& error) {
          (words.empty() ? "" : fmt::format("dlvr: \"{}\" is none of these commands\n", words.front()));
 }
 
-}  // namespace
-
-int main(int argc, char** argv) {
+int run(int argc, char** argv) {
   CLI::App program("The best picture of a huge remote volume that a time limit allows.", "dlvr");
   program.set_version_flag("--version", DLVR_VERSION);
   program.require_subcommand(1);
@@ -36,4 +37,16 @@ int main(int argc, char** argv) {
     const auto* fault = dynamic_cast<const dlvr::Fault*>(&error);
     return fault && fault->kind == dlvr::FaultKind::bad_input ? 2 : 1;
   }
+  return 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const int code = run(argc, argv);
+  const bool is_flushed = std::fflush(stdout) == 0;
+  if (is_flushed && (code != 0 || std::ferror(stdout) == 0)) return code;
+  fmt::print(stderr, "dlvr: cannot write the standard output: {}\n",
+             is_flushed ? "a write failed" : std::strerror(errno));
+  return 1;
 }

@@ -5,7 +5,8 @@
 namespace dlvr {
 
 // Lies in each machine's folder, beside a folder for each of its roles. Those take the place of kRolesMark.
-constexpr std::string_view kRolesMark = "@ROLES@", kHostMark = "@HOST@";
+constexpr std::string_view kRolesMark = "@ROLES@", kHostMark = "@HOST@", kDefaultsMark = "@DEFAULTS@",
+                           kAuthoritiesMark = "@AUTHORITIES@";
 constexpr std::string_view kInstallScript = R"script(#!/bin/sh
 # Installs this machine's nodes of dlvr, and starts or restarts them. Run it as root. It never touches their data.
 set -eu
@@ -17,7 +18,13 @@ data_dir_in() { sed -nE "s/^\s*data_dir\s*=\s*('([^']*)'|\"([^\"\\\\]*)\")\s*(#.
 has_files() { [ -d "$1" ] && [ -n "$(ls -A -I lost+found "$1")" ]; }
 last_write_in() { find "$1/" -name lost+found -prune -o -type f -printf '%Ts\n' | sort -n | tail -n 1; }
 is_as_new_as() { written=$(last_write_in "$1") other=$(last_write_in "$2"); [ "${written:-0}" -ge "${other:-0}" ]; }
+is_of_this_site() { sha256sum "$1"/keys/*-ca.pem | grep -qF "@AUTHORITIES@"; }
 has_data_of() { case $1 in holder) [ -f "$2/identity" ] ;; gateway) [ -d "$2/seen-1" ] ;; *) [ -d "$2/etcd/member" ] ;; esac }
+defaults() {
+  cat <<'END'
+@DEFAULTS@
+END
+}
 
 # The machine that made the site may not have known this one's name. Its own /etc/hosts often gives it 127.0.1.1.
 host="@HOST@"
@@ -29,10 +36,11 @@ for role in $roles; do
   target="${DESTDIR:-}/etc/dlvr/$role"
   [ -f "$target/node.toml" ] || continue
   on_purpose="If you mean it, delete $target/node.toml. Then install again."
-  # Lists, such as those of revoked names and of addresses, rightly change with the keys.
-  dropped=$(grep -E '^\s*[a-z_.]+\s*=\s*[^[ ]' "$target/node.toml" | grep -vxFf "$role/node.toml" || true)
-  if [ -n "$dropped" ] && [ "$(cat "$target"/keys/*-ca.pem)" != "$(cat "$role"/keys/*-ca.pem)" ]; then
-    printf 'Nothing is installed: these keys are of a new authority, and lack settings of this %s:\n%s\n' \
+  # Lists, such as those of revoked names and of addresses, rightly change with the keys. Defaults are left out.
+  dropped=$(grep -E '^\s*[a-z_.]+\s*=\s*[^[ ]' "$target/node.toml" | grep -vxFf "$role/node.toml" |
+    grep -vxF "$(defaults)" || true)
+  if [ -n "$dropped" ] && ! is_of_this_site "$target"; then
+    printf 'Nothing is installed: these keys are of a new site, and lack settings of this %s:\n%s\n' \
       "$role" "$dropped" >&2
     echo "Put them in the site's shared.toml or the list of hosts, and renew. $on_purpose" >&2
     exit 1

@@ -2,11 +2,14 @@
 
 #include "common/base/fault.h"
 #include "common/base/text_file.h"
+#include "common/node/token_hash.h"
 
 namespace dlvr {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kFormerAuthorities = "former-authorities";
 
 Authority create_authority(const fs::path& dir, const std::string& name, const std::string& comment = "") {
   Authority authority = Authority::create("dlvr " + name, comment);
@@ -36,8 +39,17 @@ Keyring::Keyring(fs::path dir)
       catalog_(open_authority(dir_, "catalog-ca")) {}
 
 void Keyring::replace_catalog_authority(const std::string& terms) {
+  write_private_text(dir_ / kFormerAuthorities, former_hashes() + hash_of_token(catalog_.certificate) + "\n");
   catalog_ = create_authority(dir_, "catalog-ca", terms);
   sync_folder(dir_);
+}
+
+std::string Keyring::former_hashes() const {
+  return fs::exists(dir_ / kFormerAuthorities) ? read_text(dir_ / kFormerAuthorities) : "";
+}
+
+std::string Keyring::authority_hashes() const {
+  return former_hashes() + hash_of_token(catalog_.certificate) + "\n" + hash_of_token(cluster_.certificate);
 }
 
 bool Keyring::has_replaced(const fs::path& keys_dir) const {

@@ -30,7 +30,12 @@ class Keyring {
   // When it expires, in seconds since 1970.
   static int64_t expiry_of(const std::filesystem::path& keys_dir);
 
+  // The SHA-256 of each authority's certificate that the site has had, one a line.
+  std::string authority_hashes() const;
+
  private:
+  std::string former_hashes() const;
+
   std::filesystem::path dir_;
   Authority cluster_, catalog_;
 };

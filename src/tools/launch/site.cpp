@@ -150,6 +150,13 @@ NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) 
   configure(node, shared, options.host);
   for (const std::string& setting : options.settings) node.set(setting);
   node.validate();
+  if (role == Role::gateway && std::ranges::count(shared.revoked, node.name) > 0) {
+    throw Fault(
+        FaultKind::bad_input, "revoked",
+        fmt::format(
+            "the gateway {} is in `revoked`, and new keys would let it back in: leave it out, or give it another name",
+            node.name));
+  }
   const auto is_own = [&](const std::string& peer) { return peer.starts_with(node.name + "="); };
   if (role == Role::catalog && std::ranges::none_of(node.catalog.peers, is_own)) {
     throw Fault(FaultKind::bad_input, "bad_name",
@@ -189,12 +196,14 @@ void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& 
   node.save(out / "node.toml");
 }
 
-std::string install_script(const std::vector<ListedNode>& nodes, const std::string& host) {
+std::string install_script(const Keyring& keyring, const std::vector<ListedNode>& nodes, const std::string& host) {
   std::vector<std::string> roles;
   for (const ListedNode& node : nodes) {
     if (node.host == host) roles.emplace_back(to_string(node.identity.role));
   }
   std::string script(kInstallScript);
+  script.replace(script.find(kDefaultsMark), kDefaultsMark.size(), NodeConfig::defaults_as_toml());
+  script.replace(script.find(kAuthoritiesMark), kAuthoritiesMark.size(), keyring.authority_hashes());
   script.replace(script.find(kHostMark), kHostMark.size(), host);
   return script.replace(script.find(kRolesMark), kRolesMark.size(), fmt::format("{}", fmt::join(roles, " ")));
 }
@@ -304,7 +313,7 @@ IssuedFleet issue_fleet(const fs::path& site, const FleetOptions& options) {
     const fs::path machine = issued.folder / nodes[n].host, out = machine / to_string(configs[n].role);
     if (fs::create_directories(machine)) {
       ++issued.machines;
-      write_private_text(machine / "install", install_script(nodes, nodes[n].host));
+      write_private_text(machine / "install", install_script(keyring, nodes, nodes[n].host));
       fs::permissions(machine / "install", fs::perms::owner_all);
       if (!options.package.empty()) fs::create_hard_link(package, machine / kPackage);
     }
