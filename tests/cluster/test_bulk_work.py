@@ -43,7 +43,8 @@ def test_a_frame_does_not_queue_behind_plans_for_loading(start_cluster: StartClu
 
 
 def test_an_upload_through_a_narrow_gateway_makes_three_copies(start_cluster: StartCluster, tmp_path: Path) -> None:
-    cluster = start_cluster("--gateway-mbit", 20, "--set", "region_copies=0,0,0", holders=12, groups=4)
+    no_filling = "--set", "repair_grace_s=600"  # As on a site. A cube that has moved has a fourth copy for a while.
+    cluster = start_cluster("--gateway-mbit", 20, "--set", "region_copies=0,0,0", *no_filling, holders=12, groups=4)
     np.save(tmp_path / "a.npy", values := np.random.default_rng(1).random((128, 128, 256), np.float32))
     cluster.run("ingest", "--dataset", "direct", "--block", 32, "--wait", 0, tmp_path / "a.npy")
     three_copies = sum(map(all_block_bytes_on, cluster.holders))
