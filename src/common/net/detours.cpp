@@ -34,15 +34,24 @@ Detours::Detours(Endpoint& endpoint, Fleet& fleet, std::string address) : fleet_
 std::optional<wire::Detour> Detours::to(HolderId holder) {
   const FleetMember* member = fleet_.find(holder);
   if (!member || member->is_dialable) return std::nullopt;
-  const FleetMember* relay = relay_for(holder);
-  const auto [entry, is_new] = made_.try_emplace(holder);
+  return detour_to(*member);
+}
+
+std::optional<wire::Detour> Detours::with_last_resort(HolderId holder) {
+  return fleet_.is_live(holder) ? detour_to(*fleet_.find(holder)) : to(holder);
+}
+
+const wire::Detour& Detours::detour_to(const FleetMember& member) {
+  const FleetMember* relay = relay_for(member.id);
+  const auto [entry, is_new] = made_.try_emplace({member.id, member.is_dialable});
   wire::Detour& detour = entry->second;
   if (!is_new) return detour;
   wire::DetourTerms terms;
-  terms.set_holder(holder);
+  terms.set_holder(member.id);
   detour.set_gateway(here_.name());
   detour.set_ticket(make_ticket(tickets_.key(), {}, terms));
-  *detour.mutable_relay() = relay ? place_of(*relay) : here_;
+  *detour.mutable_relay() = relay && !member.is_dialable ? place_of(*relay) : here_;
+  detour.set_is_last_resort(member.is_dialable);
   return detour;
 }
 
@@ -66,6 +75,7 @@ void Detours::summon_to(const wire::Place& host, const wire::Summon& request) co
   meeting.set_host_is_gateway(&host == &here_);
   meeting.set_id(request.meeting());
   fleet_.connection(terms.holder())->send(meeting);
+  fleet_.doubt_port(terms.holder());
 }
 
 }  // namespace dlvr

@@ -26,6 +26,8 @@ constexpr Duration kHandshakeTimeout = 20s;
 constexpr size_t kMostUnanswered = 32;
 // A holder that its gateway cannot dial may still be near, behind the same firewall.
 constexpr Duration kHeadStart = 50ms;
+// A firewall may drop a dial in silence.
+constexpr Duration kLastResortAfter = 2500ms;
 constexpr Duration kSharedIdle = 60s;
 constexpr Duration kAnonymousIdle = 5min;
 constexpr Duration kSweepPeriod = 20s;
@@ -235,7 +237,9 @@ struct Endpoint::State {
   }
 
   Async<> run_detour(std::shared_ptr<Dial> dial, wire::Detour detour) {
-    co_await sleep_for(kHeadStart);
+    const Time due = Clock::now() + (detour.is_last_resort() ? kLastResortAfter : kHeadStart);
+    do co_await sleep_for(kHeadStart);
+    while (Clock::now() < due && dial->ways_left > 1 && !dial->is_over());
     if (dial->is_over()) co_return;
     try {
       tcp::socket socket = co_await follow(std::move(detour));
@@ -248,7 +252,7 @@ struct Endpoint::State {
   // A node that can be dialled needs no relay.
   Async<tcp::socket> follow(wire::Detour detour) {
     try {
-      if (errands) co_return co_await errands->meet(detour);
+      if (errands && !detour.is_last_resort()) co_return co_await errands->meet(detour);
     } catch (const Fault& fault) {
       spdlog::debug("taking the relay {}: {}", detour.relay().name(), fault.what());
     }

@@ -366,6 +366,12 @@ Fleet::Fleet(Endpoint& endpoint) : state_(std::make_unique<State>(endpoint)) {
 
 Fleet::~Fleet() = default;
 
+void Fleet::doubt_port(HolderId id) {
+  const MemberPtr& member = state_->members.at(id);
+  if (std::exchange(member->is_dialable, false))
+    spawn(state_->endpoint.loop(), state_->knock(member, member->connection));
+}
+
 void Fleet::set_member(HolderId id, const std::string& name, const std::string& group, const std::string& address) {
   MemberPtr& member = state_->members[id];
   const bool is_new = !member;

@@ -31,7 +31,7 @@ struct FleetMember {
   Time since;                // When `liveness` last changed.
   ConnectionPtr connection;  // Null while there is none. A quiet or failed member may still have one.
   wire::Load load;           // The latest speeds and link, and no more. All zero before the first.
-  bool is_dialable = true;   // Unless it has called, and no dial has reached it since.
+  bool is_dialable = true;   // Unless it has called or was doubted, and no dial has reached it since.
   Duration round_trip{};     // Measured on the control lane, leaving out passing queues.
 
   // It is new, and there is no knowing yet whether it is up.
@@ -76,6 +76,9 @@ class Fleet {
   // The gateway's own link is overfull. A sound holder's packets may then be lost again and again, so one that is
   // silent meanwhile has longer before it counts as failed.
   void note_congestion();
+
+  // Somebody could not dial this connected member. It is not dialable until a new dial has reached it.
+  void doubt_port(HolderId id);
 
   bool is_live(HolderId id) const;
   // Throws an unavailable Fault, "holder_down", for a stranger or a failed or unconnected member.

@@ -59,7 +59,7 @@ void describe_holders(const Roster& roster, Detours& detours, wire::IngestPlan& 
     holder.set_name(member.link->name);
     holder.set_group(member.link->group);
     holder.set_address(member.link->address);
-    if (auto detour = detours.to(id)) *holder.mutable_detour() = std::move(*detour);
+    if (auto detour = detours.with_last_resort(id)) *holder.mutable_detour() = std::move(*detour);
   }
 }
 

@@ -110,7 +110,7 @@ wire::Source Roster::source(HolderId id) const {
   wire::Source source;
   source.set_name(members_.at(id).link->name);
   source.set_address(members_.at(id).link->address);
-  if (auto detour = node_.detours().to(id)) *source.mutable_detour() = std::move(*detour);
+  if (auto detour = node_.detours().with_last_resort(id)) *source.mutable_detour() = std::move(*detour);
   return source;
 }
 

@@ -67,8 +67,12 @@ Async<> count_forever(Context& context, std::shared_ptr<Shortage> shortage) {
 RepairStatus with_directors_report(const Catalog& catalog, const Shortage& own) {
   const Directory& directory = catalog.directory();
   const record::Repair& repair = directory.repair;
+  const uint64_t blocks_short = std::max(repair.blocks_short(), own.blocks_short);
+  // Only the director knows what live holders have lost.
+  const uint64_t in_need =
+      std::max(repair.blocks_short() - repair.blocks_short_for_now(), own.blocks_short - own.blocks_short_for_now);
   return {.director = directory.director,
-          .blocks_short = std::max(repair.blocks_short(), own.blocks_short),
+          .blocks_short = blocks_short,
           .blocks_unreadable = std::max(repair.blocks_unreadable(), own.blocks_unreadable),
           .copies_to_make = repair.copies_to_make(),
           .copies_to_move = repair.copies_to_move(),
@@ -76,7 +80,7 @@ RepairStatus with_directors_report(const Catalog& catalog, const Shortage& own) 
           .seconds_left = repair.seconds_left(),
           .copies_unrecorded = repair.copies_unrecorded(),
           .copies_stuck = repair.copies_stuck(),
-          .blocks_short_for_now = own.blocks_short_for_now,
+          .blocks_short_for_now = blocks_short - in_need,
           .blocks_without_steady_copy = own.blocks_without_steady_copy,
           .current = catalog.is_up() && !directory.recovering && has_fresh_report(directory) &&
                      repair.holders_unchecked() == 0 && repair.recovered_revision() == directory.recovered_revision};
@@ -159,7 +163,12 @@ void add_status_metrics(Context& context) {
   metrics.gauge("dlvr_blocks_short", "Saved blocks with fewer than three live copies.",
                 of_repair(&RepairStatus::blocks_short));
   metrics.gauge("dlvr_blocks_short_for_now", "Of those, the ones that only wait for part-time holders.",
-                of_repair(&RepairStatus::blocks_short_for_now));
+                [&catalog, own] {
+                  const RepairStatus repair = with_directors_report(catalog, *own);
+                  // It is subtracted from an alert, so it must not excuse what has yet to be checked.
+                  if (!repair.current) return repair.blocks_short > repair.blocks_short_for_now ? 0 : std::nan("");
+                  return static_cast<double>(repair.blocks_short_for_now);
+                });
   metrics.gauge("dlvr_blocks_without_steady_copy", "Saved blocks that only part-time holders have.",
                 of_repair(&RepairStatus::blocks_without_steady_copy));
   metrics.gauge("dlvr_blocks_unreadable", "Saved blocks with no live copy.",

@@ -71,6 +71,7 @@ class NeedFinder {
       if (count(troubled_, replicas) == 0 && !lacks_steady && spares.empty()) {  // It only waits, as most do at night.
         found_.counts.blocks_short += 1;
         found_.counts.blocks_unreadable += absent == kCopies;
+        found_.counts.blocks_short_for_now += only_waits(block_table, block, kCopies - absent);
         continue;
       }
       CopyNeed need{&block_table, cubes.of(block), replicas};
@@ -78,6 +79,7 @@ class NeedFinder {
       const size_t copies = need.sources.size();
       found_.counts.blocks_short += copies < kCopies;
       found_.counts.blocks_unreadable += copies == 0;
+      found_.counts.blocks_short_for_now += only_waits(block_table, block, copies);
       need.sources.insert(need.sources.end(), spares.begin(), spares.end());
       if (need.sources.empty()) continue;
       found_.counts.copies_stuck += places.stuck;
@@ -95,6 +97,15 @@ class NeedFinder {
       found_.counts.bytes_to_copy += (places.to_fill - int{need.target != kNoHolder}) * bytes;
       add(is_repair ? copies : steady == 0 ? kCopies : kImprovement, need, block);
     }
+  }
+
+  // Whether it can be read, and each of its other copies is with a part-time holder that is expected back.
+  bool only_waits(const BlockTable& block_table, BlockId block, size_t live_copies) const {
+    const auto expected = std::ranges::count_if(block_table.replicas()[block], [&](HolderId id) {
+      return absent_[id] && part_time_[id] &&
+             !(troubled_[id] && view_.findings.lost.contains({block_table.key(), block, id}));
+    });
+    return live_copies > 0 && expected > 0 && live_copies + expected == kCopies;
   }
 
   bool has_turn(const BlockTable& block_table, CubeId cube) const {

@@ -28,6 +28,7 @@ struct CopyNeed {
 
 struct NeedCounts {
   uint64_t blocks_short = 0, blocks_unreadable = 0;
+  uint64_t blocks_short_for_now = 0;               // See RepairStatus.
   uint64_t copies_to_make = 0, bytes_to_copy = 0;  // Those of running jobs included.
   uint64_t copies_stuck = 0;                       // Besides those: no holder can take them.
 };

@@ -46,7 +46,7 @@ class Reinstater {
       const double bytes = families_.with_followers(block_table.key(), blocks.size() * bytes_each);
       Replicas replicas = bundle.second;
       for (const auto& [holder, count] : counts) {
-        if (count != blocks.size()) continue;
+        if (count != blocks.size() || (!lead && !families_.leaves_room(block_table, view_.holder(holder)))) continue;
         const std::optional<int> place = lead ? place_to_follow(view_, replicas, lead->replicas()[blocks[0]], holder)
                                               : choose_place(replicas, holder, bytes);
         if (!place) continue;

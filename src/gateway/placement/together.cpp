@@ -20,9 +20,8 @@ class Follower {
   }
 
   Moves plan() && {
-    const FamilyTables families(view_);
     for (const BlockTable& table : view_.block_tables) {
-      const BlockTable* lead = families.lead_of(table.key());
+      const BlockTable* lead = families_.lead_of(table.key());
       if (!lead) continue;
       for (const BlockId block : table.saved_blocks()) {
         if (!std::ranges::is_permutation(table.replicas()[block], lead->replicas()[block])) follow(table, *lead, block);
@@ -37,20 +36,48 @@ class Follower {
     const uint64_t bytes = block_bytes(table.geometry());
     for (const HolderId target : theirs) {
       const std::optional<int> place = place_to_follow(view_, ours, theirs, target);
-      if (!place || !view_.holder(target).can_take(bytes)) continue;
-      ++moves_.copies_left;
-      moves_.bytes_left += bytes;
-      if (!bookings_.can_receive(target, bytes)) continue;
-      const CubeKey cube = cube_of(table, block);
-      if (!busy_.contains(cube) && !busy_.contains(cube_of(lead, block)))
-        book({cube.first, cube.second, {}, ours, *place, target}, table, lead);
+      if (!place || !is_staying(target)) continue;
+      if (view_.holder(target).room_bytes >= bytes) {
+        move(table, lead, block, *place, target);
+      } else if (!move_lead(table, lead, block, target)) {
+        ++moves_.copies_stuck;
+      }
     }
   }
 
-  void book(CopyJob job, const BlockTable& table, const BlockTable& lead) {
+  bool is_staying(HolderId id) const {
+    return view_.holder(id).presence == HolderView::live && !view_.holder(id).draining;
+  }
+
+  // Off a full holder. False if none of the follower's has room either.
+  bool move_lead(const BlockTable& follower, const BlockTable& lead, BlockId block, HolderId full) {
+    const Replicas& replicas = lead.replicas()[block];
+    const auto place = static_cast<int>(std::ranges::find(replicas, full) - replicas.begin());
+    // With room for the whole family, or another follower would send it on again.
+    const auto bytes = static_cast<uint64_t>(families_.with_followers(lead.key(), block_bytes(lead.geometry())));
+    const Replicas& targets = follower.replicas()[block];
+    const auto* const target = std::ranges::find_if(targets, [&](HolderId id) {
+      return is_staying(id) && view_.holder(id).room_bytes >= bytes && fits_place(view_, replicas, place, id);
+    });
+    if (target != targets.end()) move(lead, follower, block, place, *target);
+    return target != targets.end();
+  }
+
+  // To a holder of the other table's.
+  void move(const BlockTable& table, const BlockTable& other, BlockId block, int place, HolderId target) {
+    const uint64_t bytes = block_bytes(table.geometry());
+    ++moves_.copies_left;
+    moves_.bytes_left += bytes;
+    if (!bookings_.can_receive(target, bytes)) return;
+    const CubeKey cube = cube_of(table, block);
+    if (!busy_.contains(cube) && !busy_.contains(cube_of(other, block)))
+      book({cube.first, cube.second, {}, table.replicas()[block], place, target}, table, other);
+  }
+
+  void book(CopyJob job, const BlockTable& table, const BlockTable& other) {
     const uint64_t bytes = block_bytes(table.geometry());
     for (const BlockId block : Cubes(table.geometry(), table.cluster_edge()).blocks_of(job.cube)) {
-      if (table.replicas()[block] != job.replicas || !is_home(lead.replicas()[block], job.target)) continue;
+      if (table.replicas()[block] != job.replicas || !is_home(other.replicas()[block], job.target)) continue;
       if (!bookings_.can_receive(job.target, job.bytes + bytes)) break;
       job.blocks.push_back(block);
       job.bytes += bytes;
@@ -64,6 +91,7 @@ class Follower {
   }
 
   const RepairView& view_;
+  const FamilyTables families_{view_};
   Bookings bookings_;
   std::set<CubeKey> busy_;
   Moves moves_;
@@ -95,6 +123,10 @@ const BlockTable* FamilyTables::lead_of(const TimestepKey& key) const {
 
 double FamilyTables::with_followers(const TimestepKey& key, uint64_t bytes) const {
   return lead_of(key) ? 0 : static_cast<double>(bytes * std::max<size_t>(with(key).size(), 1));
+}
+
+bool FamilyTables::leaves_room(const BlockTable& lead, const HolderView& holder) const {
+  return with(lead.key()).size() < 2 || holder.room_bytes >= block_bytes(lead.geometry());
 }
 
 FamilyTargets::FamilyTargets(const RepairView& view) : view_(view), families_(view) {

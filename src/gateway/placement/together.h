@@ -1,7 +1,8 @@
 // Keeps the blocks of a family's datasets on the same holders. No I/O.
 //
 // A copy that must be made anyway goes where the family's others are, or are going. Whatever is apart after that moves
-// to the lead's holders, once nothing needs repair. Only a lead moves for the sake of balance.
+// to the lead's holders, once nothing needs repair. Where such a holder is full, the lead's copy moves to the
+// follower's holder instead. Only a lead moves for the sake of balance.
 #pragma once
 
 #include "gateway/placement/rebalance.h"
@@ -19,6 +20,8 @@ class FamilyTables {
   const BlockTable* lead_of(const TimestepKey& key) const;
   // What a move of so many bytes does to holders' fills. A lead's counts for its followers', and theirs for nothing.
   double with_followers(const TimestepKey& key, uint64_t bytes) const;
+  // Whether a lead's copy could stay on this holder, as its followers' have some room there.
+  bool leaves_room(const BlockTable& lead, const HolderView& holder) const;
 
  private:
   const Families& families_;

@@ -140,7 +140,14 @@ TEST_F(TogetherTest, AFullHolderHoldsUpNoRepair) {
   view.holders[9].room_bytes = 0;
   settle();
   EXPECT_EQ(copies_on(3), 0);
-  EXPECT_GT(blocks_apart(), 0);
+  EXPECT_EQ(blocks_apart(), 0);
+}
+
+TEST_F(TogetherTest, CopiesThatHaveNoRoomToComeTogetherAreStuck) {
+  start(24, 24, /*is_apart=*/true);
+  for (HolderView& holder : view.holders) holder.room_bytes = 0;
+  EXPECT_EQ(settle(), 0);
+  EXPECT_GE(plan_following(view).copies_stuck, blocks_apart());
 }
 
 }  // namespace

@@ -221,6 +221,7 @@ void Director::release(CopyQueue::Running job, std::optional<Duration> took) {
 record::Repair Director::report(const CopyPlan& plan) const {
   record::Repair repair;
   repair.set_blocks_short(plan.blocks_short);
+  repair.set_blocks_short_for_now(plan.blocks_short_for_now);
   repair.set_blocks_unreadable(plan.blocks_unreadable);
   repair.set_copies_to_make(plan.copies_to_make);
   repair.set_copies_stuck(plan.copies_stuck);

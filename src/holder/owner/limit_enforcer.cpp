@@ -24,17 +24,19 @@ bool serves_this_machine(const NodeConfig& config) {
 
 }  // namespace
 
-LimitEnforcer::LimitEnforcer(std::filesystem::path config_file)
+LimitEnforcer::LimitEnforcer(std::filesystem::path config_file, const std::function<void(const NodeConfig&)>& on_rest)
     : config_file_(std::move(config_file)),
       config_(NodeConfig::load(config_file_, Role::holder)),
       limits_(OwnerLimits::load(config_file_)) {
   sched_getaffinity(0, sizeof all_cores_, &all_cores_);
+  limits_.apply_to(config_);
   if (const std::time_t now = std::time(nullptr); !limits_.allow_work_at(now)) {
     become_node(config_);
     spdlog::info("{}", limits_.reason_to_rest(now));
-    watch(false, {});
+    watcher_ = std::jthread([this](const std::stop_token& stop) { watch(false, stop); });
+    on_rest(config_);
+    watcher_.join();
   }
-  limits_.apply_to(config_);
   keep_to_cores(limits_.most_cores());
   // A session that it does not lead is somebody's terminal.
   if (config_.holder.yields && getsid(0) == getpid() && !serves_this_machine(config_)) set_session_niceness(kNicest);

@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <filesystem>
+#include <functional>
 #include <thread>
 
 #include "common/node/config.h"
@@ -15,8 +16,8 @@ namespace dlvr {
 // use, and to the cluster it is simply off.
 class LimitEnforcer {
  public:
-  // Returns once the holder may work. Make it before any thread.
-  explicit LimitEnforcer(std::filesystem::path config_file);
+  // Returns once the holder may work. Make it before any thread. `on_rest` runs when it begins to wait.
+  LimitEnforcer(std::filesystem::path config_file, const std::function<void(const NodeConfig&)>& on_rest);
 
   // Within the limits.
   const NodeConfig& config() const { return config_; }

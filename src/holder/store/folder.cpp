@@ -120,6 +120,11 @@ bool Pack::is_listed_in(File& file, size_t slot) const {
   return found && encode(found->table) == encode(table) && found->flags[slot] == kListed;
 }
 
+bool has_store(const std::filesystem::path& dir) {
+  std::error_code unreadable;
+  return std::filesystem::exists(dir / kIdentityName, unreadable);
+}
+
 Folder::Folder(std::shared_ptr<Disk> disk) : disk_(std::move(disk)), boot_id_(random_id()) {
   const std::optional<Identity> found = read_identity(*disk_);
   if (found && found->version != kStoreVersion && found->version != kOldestStoreVersion) {

@@ -34,6 +34,9 @@ struct Pack {
   std::vector<uint8_t> flags;     // Only Folder changes them.
 };
 
+// Whether a Folder has ever been opened there.
+bool has_store(const std::filesystem::path& dir);
+
 // Thread-safe. Calls throw std::system_error when the disk refuses.
 class Folder {
  public:

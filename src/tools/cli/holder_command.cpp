@@ -6,6 +6,7 @@
 #include "holder/reducing/derive_service.h"
 #include "holder/reducing/reduce_service.h"
 #include "holder/store/joiner.h"
+#include "holder/store/resting.h"
 #include "holder/store/service.h"
 #include "tools/cli/command.h"
 
@@ -21,7 +22,7 @@ void keep_freed_memory() {
 
 [[noreturn]] void run_holder(const std::filesystem::path& config_file) {
   keep_freed_memory();
-  LimitEnforcer enforcer(config_file);
+  LimitEnforcer enforcer(config_file, join_while_resting);
   Node node(enforcer.config());
   enforcer.follow_changes();
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20,
