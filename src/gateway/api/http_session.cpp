@@ -30,12 +30,12 @@ using http::field;
 
 constexpr size_t kReadBytes = 64 << 10;
 constexpr std::chrono::seconds kLongestLinger(60);
-constexpr std::chrono::milliseconds kAcknowledgementTick(2);
+constexpr std::chrono::milliseconds kAcknowledgementTick(2), kShortestRetransmission(200);
 
 // Whether it can harm nothing that is made after it.
-bool is_pinned(const Call& call) {
+bool is_pinned(const Route& route, const Call& call) {
   const Json query = call.query_json();
-  return query.contains("as_of") || query.contains("dataset_id");
+  return route.path.starts_with("/v1/ingest/") || query.contains("as_of") || query.contains("dataset_id");
 }
 
 // Closing with unread bytes would reset the connection, and many clients read nothing until they have sent all.
@@ -51,8 +51,8 @@ Async<> linger(Caller& caller) {
 // One call and its answer.
 class Exchange {
  public:
-  Exchange(ApiContext& api, std::shared_ptr<Caller> caller, boost::beast::flat_buffer& buffer)
-      : api_(api), caller_(std::move(caller)), buffer_(buffer) {}
+  Exchange(ApiContext& api, std::shared_ptr<Caller> caller, boost::beast::flat_buffer& buffer, Time awaited_since)
+      : api_(api), caller_(std::move(caller)), buffer_(buffer), awaited_since_(awaited_since) {}
 
   // Returns whether another call may follow.
   Async<bool> run() {
@@ -130,7 +130,8 @@ class Exchange {
     if (route.body == Body::block) co_await call.begin_transfer(most_bytes);
     call.body = co_await read_body(most_bytes, call.transfer ? &*call.transfer : nullptr);
     if (!call.transfer) api_.quotas.count_bytes(permit_.token_hash(), call.body.size() - counted_bytes, Clock::now());
-    if (route.method == "DELETE" && !is_pinned(call)) co_await require_listener();
+    const bool may_be_late = Clock::now() > awaited_since_ + kShortestRetransmission;
+    if (may_be_late && !only_reads_ && route.method != "GET" && !is_pinned(route, call)) co_await require_listener();
     co_await api_.data.confirm(permit_);
     require_service();
     if (route.body == Body::block) co_await call.require_stated_checksum();
@@ -272,7 +273,7 @@ class Exchange {
       text << response.base();
     }
     if (takes_chunks()) text << fmt::format("{:x}\r\n", line.size());
-    const std::string before = text.str(), after = takes_chunks() ? "\r\n" : "";
+    const std::string before = text.str().substr(std::exchange(bytes_ahead_, 0)), after = takes_chunks() ? "\r\n" : "";
     std::optional<BlockTraffic::Transfer> transfer;
     if (line.size() > kLargeLineBytes)
       transfer = co_await api_.blocks.begin(sharer_of(permit_, caller_.get()), line.size(), Time::max());
@@ -329,6 +330,7 @@ class Exchange {
   ApiContext& api_;
   std::shared_ptr<Caller> caller_;
   boost::beast::flat_buffer& buffer_;
+  const Time awaited_since_;  // The call was not sent before.
   CallReader reader_;
   const CallReader::Parser& parser_ = reader_.parser();
   Permit permit_;
@@ -362,12 +364,14 @@ Async<> shake_hands(Caller& caller) {
 
 Async<> serve_http(ApiContext& api, asio::ip::tcp::socket socket, asio::ssl::context* tls) {
   const auto caller = std::make_shared<Caller>(api, std::move(socket), tls);
+  Time awaited_since = Clock::now();
   caller->close_after(kStallTimeout);
   if (tls) co_await shake_hands(*caller);
   boost::beast::flat_buffer buffer(2 * kReadBytes);
   for (bool open = true; open; caller->close_after(kIdleTimeout)) {
-    Exchange exchange(api, caller, buffer);
+    Exchange exchange(api, caller, buffer, awaited_since);
     open = co_await exchange.run();
+    awaited_since = Clock::now();
   }
 }
 
