@@ -401,6 +401,9 @@ Async<ConnectionPtr> Endpoint::dial_over(tcp::socket socket, Role role, std::str
 Async<ConnectionPtr> Endpoint::dial_shared(std::string address, Role role, std::string name, Duration timeout,
                                            const wire::Detour* detour) {
   auto& dial = state_->shared_dials[{address, role, name}];
+  // As after a change of address, which TCP would take a quarter of an hour to give up on.
+  if (dial && dial->connection && dial->connection->is_open() && dial->connection->is_stuck())
+    dial->connection->close();
   if (!dial || (dial->connection ? !dial->connection->is_open() : dial->is_over())) {
     dial = state_->begin_dial(address, {name, role}, timeout, detour);
   }

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <random>
 
 #include "common/net/test_network.h"
@@ -216,6 +218,33 @@ TEST_F(EndpointTest, ASharedDialIsReusedUntilItCloses) {
   EXPECT_EQ(dial(), first);
   first->close();
   EXPECT_TRUE(dial()->is_open());
+}
+
+// Of this process's connections. Those that are made later lose none.
+void lose_all_packets() {
+  sock_filter keep_nothing = BPF_STMT(BPF_RET, 0);
+  const sock_fprog filter{1, &keep_nothing};
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    sockaddr peer{};
+    socklen_t size = sizeof peer;
+    if (getpeername(descriptor, &peer, &size) != 0 || peer.sa_family != AF_INET) continue;
+    ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  }
+}
+
+TEST_F(EndpointTest, ASharedDialWhosePacketsAreLostIsMadeAgain) {
+  const std::string address = add_holder().listen("127.0.0.1:0", kEveryone);
+  Endpoint& gateway = add_gateway();
+  const auto dial = [&] { return run(gateway.dial_shared(address, Role::holder, "h1", kPatience)); };
+  const auto first = dial();
+  lose_all_packets();
+  first->send(note(1), Lane::control);
+  run_until([&] { return first->is_stuck(); });
+  ASSERT_NE(dial(), first);
+  dial()->send(note(2), Lane::control);
+  run_until([&] { return !notes_.empty(); });
+  EXPECT_THAT(notes_, ElementsAre(2));
 }
 
 TEST_F(EndpointTest, UrgentLanesOvertakeBulkThatIsUnderWay) {
