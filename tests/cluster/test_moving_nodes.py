@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import re
+import time
+from pathlib import Path
 
 import pytest
 
 from catalog_link import catalog_link
 from harness import Cluster, Node, StartCluster, wait_for
+from test_certificates import openssl
 from test_dialling_out import close_ports
 from uploads import Noise, status_of
 
@@ -93,3 +96,38 @@ def test_a_join_that_failed_is_not_recorded_later(cluster: Cluster) -> None:
         link.set()
         join_part_time(other)
         assert wait_for(part_timers, "the other's join") == [other.id]
+
+
+def test_a_director_whose_certificate_expires_leaves_its_office(cluster: Cluster, tmp_path, monkeypatch) -> None:
+    first, second, _ = cluster.gateways
+    for gateway in cluster.gateways:
+        gateway.kill()
+    certificate, authority = (
+        Path(first.config["keys_dir"]) / "cluster.pem",
+        cluster.dir / "keys/authorities/cluster-ca.pem",
+    )
+    monkeypatch.chdir(tmp_path)
+    Path("index").touch()
+    settings = "database=index", "new_certs_dir=.", "rand_serial=yes", "default_md=sha256", "copy_extensions=copy"
+    Path("config").write_text("\n".join(["[ca]", "default_ca=ca", *settings, "policy=any", "[any]"]))
+    openssl(
+        "x509",
+        "-x509toreq",
+        "-in",
+        certificate,
+        "-key",
+        certificate.with_suffix(".key"),
+        "-copy_extensions",
+        "copy",
+        "-out",
+        "request",
+    )
+    end = time.strftime("%y%m%d%H%M%SZ", time.gmtime(time.time() + 25))
+    signer = "-config", "config", "-cert", authority, "-keyfile", authority.with_suffix(".key")
+    openssl("ca", "-batch", "-notext", "-preserveDN", *signer, "-in", "request", "-enddate", end, "-out", certificate)
+    first.restart()
+    cluster.wait_until_serving()
+    wait_for(lambda: status_of(cluster)["repair"]["director"] == first.id, "its election")
+    second.restart()
+    cluster.wait_until_serving()
+    wait_for(lambda: status_of(cluster, gateway=1)["repair"]["director"] == second.id, "the takeover")

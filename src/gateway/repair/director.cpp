@@ -4,6 +4,7 @@
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "common/base/text_file.h"
 #include "common/net/time_slice.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
@@ -43,8 +44,11 @@ Director::Director(Context& context)
       failed_targets_(kFirstRest, kLongestRestAfterFailure),
       failed_cubes_(kFirstRest, kLongestRestAfterFailure) {
   context.node.fleet().on_connect([this](const FleetMember& member) { failed_targets_.forget(member.id); });
-  spawn(context.node.loop(),
-        stand_for_director(context.catalog, context.node.config().name, [this] { return would_do_better(); }));
+  const std::string certificate = read_text(CredentialFiles::of_cluster(context.node.config().keys_dir).certificate);
+  const std::chrono::sys_seconds keys_end{std::chrono::seconds(certificate_expiry(certificate))};
+  spawn(
+      context.node.loop(),
+      stand_for_director(context.catalog, context.node.config().name, [this] { return would_do_better(); }, keys_end));
   spawn(context.node.loop(), run());
 }
 

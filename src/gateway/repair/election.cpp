@@ -34,10 +34,11 @@ Async<> look_for_vacancy(Catalog& catalog) {
 
 }  // namespace
 
-Async<> stand_for_director(Catalog& catalog, std::string name, std::function<bool()> would_do_better) {
+Async<> stand_for_director(Catalog& catalog, std::string name, std::function<bool()> would_do_better,
+                           std::chrono::sys_seconds keys_end) {
   while (!catalog.started()) co_await catalog.changed().wait();
   int turns = 0, turns_better = 0;
-  for (std::optional<LeaseId> lease;;) {
+  for (std::optional<LeaseId> lease; std::chrono::system_clock::now() < keys_end;) {
     // A back-up has the lease too, and renewing it would keep the restored catalog without a director.
     while (catalog.was_replaced()) co_await sleep_for(kTurn);
     const std::string director = catalog.directory().director;
@@ -57,6 +58,7 @@ Async<> stand_for_director(Catalog& catalog, std::string name, std::function<boo
     }
     co_await sleep_for(kTurn);
   }
+  spdlog::error("this gateway's certificate has expired, so it leaves repair to another: run `dlvr keys renew`");
 }
 
 }  // namespace dlvr

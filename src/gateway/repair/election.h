@@ -9,7 +9,8 @@
 namespace dlvr {
 
 // Makes this gateway the directory's `director` whenever there is none, or `would_do_better` has held for a while, and
-// keeps it so while it runs. Never returns.
-Async<> stand_for_director(Catalog& catalog, std::string name, std::function<bool()> would_do_better);
+// keeps it so until `keys_end`, when holders begin to refuse its grants.
+Async<> stand_for_director(Catalog& catalog, std::string name, std::function<bool()> would_do_better,
+                           std::chrono::sys_seconds keys_end);
 
 }  // namespace dlvr
