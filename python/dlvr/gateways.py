@@ -6,6 +6,7 @@ import contextlib
 import http.client
 import ipaddress
 import json
+import math
 import os
 import queue
 import random
@@ -52,6 +53,7 @@ class Timing:
     body_s: float = 0
     # When the call was sent, for as long as it waits for a header on a connection that had lain idle.
     unheard_since: float | None = None
+    heard_at: float = 0  # When bytes of the answer's body last came.
 
 
 class _FromMemory(bytes):
@@ -65,9 +67,9 @@ def _best_of(failures: list[Unreachable | Refused | _FromMemory]) -> bytes:
             message = "no gateway reaches the catalog, so this may lack the latest changes"
             warnings.warn(message, FromMemoryWarning, stacklevel=1)
             return failure
-    for failure in failures:
-        if isinstance(failure, Refused):
-            raise failure
+    refusals = [failure for failure in failures if isinstance(failure, Refused)]
+    if refusals == failures:  # One gateway's refusal does not say what a silent one has done.
+        raise refusals[0]
     kind = BadSetup if all(isinstance(failure, BadSetup) for failure in failures) else Unreachable
     raise kind("; ".join(map(str, failures)))
 
@@ -152,10 +154,20 @@ def _send(
     connection.request(method, target, slices, headers | {"Content-Length": str(len(body))})
 
 
-def _pass_lines(response: http.client.HTTPResponse, on_line: OnLine) -> None:
+def _slices_of(response: http.client.HTTPResponse, timing: Timing) -> Iterator[bytes]:
+    while more := response.read1(_SLICE_BYTES):
+        timing.heard_at = time.monotonic()
+        yield more
+    if response.length:
+        raise http.client.IncompleteRead(b"", response.length)
+    response.close()
+
+
+def _pass_lines(response: http.client.HTTPResponse, on_line: OnLine, timing: Timing) -> None:
     """readline() would take a broken connection for the answer's end."""
     begun = bytearray()
-    while more := response.read1(_SLICE_BYTES):
+    slices = _slices_of(response, timing)
+    while more := next(slices, b""):
         while b"\n" in more:
             end, more = more.split(b"\n", 1)
             room = on_line(bytes(begun + end))
@@ -166,6 +178,11 @@ def _pass_lines(response: http.client.HTTPResponse, on_line: OnLine) -> None:
                 if (rest := room[len(early) :]) and response.readinto(rest) < len(rest):
                     raise http.client.IncompleteRead(early)
         begun += more
+
+
+def shut_down(sock: socket.socket) -> None:
+    """An SSLSocket's own shutdown() first drops TLS, so another thread's send could put the token on the wire bare."""
+    socket.socket.shutdown(sock, socket.SHUT_RDWR)
 
 
 class Hangup(ForkSafe):
@@ -193,7 +210,7 @@ class Hangup(ForkSafe):
             self._done = True
             for sock in self._sockets:
                 with contextlib.suppress(OSError):
-                    sock.shutdown(socket.SHUT_RDWR)
+                    shut_down(sock)
 
 
 class Gateways(ForkSafe):
@@ -213,6 +230,7 @@ class Gateways(ForkSafe):
         self._known = set(self._urls)  # Given, or seen to answer. Those that are only named may be out of reach.
         self._demoted: set[str] = set()
         self._slowest_s = 0.0
+        self._quickest_answer_s, self._dial_s = math.inf, 0.0
         super().__init__()
 
     def _start_afresh(self) -> None:
@@ -226,6 +244,12 @@ class Gateways(ForkSafe):
         """Those that failed lately come last."""
         with self._lock:
             return list(self._urls)
+
+    @property
+    def distance_s(self) -> float:
+        """What a new call spends on the way, going by earlier ones: through a tunnel, two round trips in one wait."""
+        round_trip_s = self._dial_s if math.isinf(self._quickest_answer_s) else self._quickest_answer_s
+        return 2 * min(round_trip_s, LONGEST_ROUND_TRIP_S)
 
     def tls(self) -> ssl.SSLContext:
         with self._lock:
@@ -250,7 +274,7 @@ class Gateways(ForkSafe):
     def probe(self, url: str, timeout_s: float) -> None:
         """Raises Unreachable unless the gateway shows a sign of life, and learns of the others from it."""
         with contextlib.suppress(Refused):
-            listed = json.loads(self.exchange(url, "GET", "/v1/gateways", timeout_s=timeout_s))
+            listed = json.loads(self.exchange(url, "GET", "/v1/gateways", timeout_s=timeout_s + self.distance_s))
             with self._lock:
                 self._urls += [other for other in listed if other not in self._urls and _is_safe(other)]
         self.have_answered = True
@@ -309,6 +333,11 @@ class Gateways(ForkSafe):
                     del timings[url]
                     threading.Thread(target=ask, args=(url, Timing(), True), daemon=True).start()
 
+        def has_stalled(url: str) -> bool:
+            """On a narrow link the probe queues behind the answer."""
+            asked_at = time.monotonic()
+            return self.is_silent(url, patience_s) and timings.get(url, Timing()).heard_at < asked_at
+
         tried: list[str] = []
         failures: list[Unreachable | Refused | _FromMemory] = []
         is_suspect = True
@@ -328,9 +357,9 @@ class Gateways(ForkSafe):
                 except queue.Empty:
                     repeat_unheard_calls()
                     has_answer = not all(isinstance(failure, Unreachable) for failure in failures)
-                    is_suspect = bool(untried or has_answer) and self.is_silent(tried[-1], patience_s)
+                    is_suspect = bool(untried or has_answer) and has_stalled(tried[-1])
                     if is_suspect and not untried:
-                        return _best_of(failures)
+                        return _best_of([*failures, Unreachable(f"{tried[-1]}: it is silent")])
                     continue
                 if not isinstance(outcome, Unreachable) and not self.have_answered:
                     with contextlib.suppress(Unreachable):
@@ -373,8 +402,9 @@ class Gateways(ForkSafe):
             was_idle = connection.sock is not None
             try:
                 if not was_idle:
-                    connection.timeout = timeout_s
+                    connection.timeout, dialled_at = timeout_s, time.monotonic()
                     connection.connect()
+                    self._dial_s = time.monotonic() - dialled_at
                 connection.sock.settimeout(timeout_s)
                 sent, payload = time.monotonic(), body() if callable(body) else body
                 timing.unheard_since = sent if was_idle else None
@@ -385,8 +415,8 @@ class Gateways(ForkSafe):
                     response = connection.getresponse()
                     begun, timing.unheard_since = time.monotonic(), None
                     if on_line and response.getheader("Content-Type") == "application/x-ndjson":
-                        _pass_lines(response, on_line)
-                    answer = response.read()
+                        _pass_lines(response, on_line, timing)
+                    answer = b"".join(_slices_of(response, timing))
             except (OSError, http.client.HTTPException) as error:
                 connection.close()
                 timing.unheard_since = None
@@ -399,6 +429,7 @@ class Gateways(ForkSafe):
                 connection.close()
                 raise
             timing.header_s, timing.body_s = begun - sent, time.monotonic() - begun
+            self._quickest_answer_s = min(self._quickest_answer_s, timing.header_s)
             with self._lock:
                 self._idle[url].append((connection, time.monotonic()))
             try:

@@ -49,7 +49,7 @@ class LinkGauge:
         if self._link:
             return 0.0
         limit_s, lost_s, tried = request["limit_ms"] / 1000, 0.0, set[str]()
-        patience_s = patience_for(limit_s)
+        patience_s = patience_for(limit_s) + self._gateways.distance_s
         while lost_s <= limit_s / 2 and (untried := [url for url in self._gateways.urls if url not in tried]):
             tried.add(url := untried[0])
             if len(untried) == 1:  # They may all be well, and far away.

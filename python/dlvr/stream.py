@@ -20,7 +20,7 @@ from .backoff import Backoff
 from .errors import DlvrError, Refused
 from .forking import ForkSafe
 from .frame import Frame, Json, vetted
-from .gateways import USUAL_TIMEOUT_S, Gateways, not_a_gateway, to_json, unreachable
+from .gateways import USUAL_TIMEOUT_S, Gateways, not_a_gateway, shut_down, to_json, unreachable
 from .race import Race, backoff_for, complete_request
 
 # With a timeout, the listening thread waits outside OpenSSL, which another thread enters to send.
@@ -51,8 +51,8 @@ class _Line:
         socket, self.socket = self.socket, None
         self.seq, self.is_receiving, self.answer_due, self.pong_due = 0, False, math.inf, math.inf
         if socket:
-            with contextlib.suppress(OSError, AttributeError):  # The listener may just have closed it.
-                socket.abort()
+            with contextlib.suppress(OSError, TypeError):  # The listener may just have closed it.
+                shut_down(socket.sock)
 
 
 class Stream(ForkSafe):
@@ -130,6 +130,9 @@ class Stream(ForkSafe):
                 if why := _REFUSALS.get(error.status_code):
                     message = f"the gateway refused the stream with status {error.status_code}: {why}"
                     race.deliver(Refused({"reason": "no_stream", "message": message}, error.status_code))
+                elif (error.status_code, (error.resp_headers or {}).get("content-type")) == (503, "application/json"):
+                    message = "the gateway does not know the token, and cannot ask the catalog whether it is new"
+                    race.refuse(url, Refused({"reason": "catalog_down", "message": message}, error.status_code))
                 else:
                     race.give_up_on(url, not_a_gateway(url, error.status_code))
             except (OSError, websocket.WebSocketException) as error:

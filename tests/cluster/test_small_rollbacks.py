@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 
 import pytest
+
 from harness import StartCluster, wait_for
 from test_forgetful_catalog import take_images
 from test_outvoted_writes import go_back_under_a_stalled_gateway

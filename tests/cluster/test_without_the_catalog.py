@@ -160,3 +160,15 @@ def test_a_holder_that_is_silent_for_a_moment_is_listed(cluster: Cluster) -> Non
         wait_for(lambda: f"{silent.id} is down" in cluster.gateways[0].log.read_text()[logged:], "its silence to show")
         silent.resume()
         assert len(listed.result()) == 3
+
+
+def test_the_status_command_names_a_gateway_without_the_catalog(cluster: Cluster, link: threading.Event) -> None:
+    wait_for(lambda: not cluster.gateways[CUT].metrics()["dlvr_catalog_up"], "the catalog to count as down")
+    assert f"{cluster.gateways[CUT].url} does not reach the catalog" in cluster.run("status").stdout
+
+
+def test_one_gateways_refusal_does_not_speak_for_a_silent_one(cluster, link, monkeypatch) -> None:
+    monkeypatch.setenv("DLVR_TOKEN", cluster.token)
+    cluster.gateways[0].kill()
+    urls = [word for gateway in cluster.gateways for word in ("--url", gateway.url)]
+    assert "no answer from" in harness.dlvr("dataset", "delete", *urls, "run", check=False).stderr

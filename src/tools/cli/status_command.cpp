@@ -76,6 +76,17 @@ std::optional<ClusterStatus> ask_gateway(const Access& access, const std::string
   }
 }
 
+// `own` is one gateway's view, which is empty if it refused to give one.
+std::string remark_on(const ClusterStatus& own, const ClusterStatus& status) {
+  if (own.policy.empty()) return " refuses to give its status: has it the newest keys?";
+  if (!own.catalog_up && status.catalog_up) return " does not reach the catalog";
+  const auto down = [](const ClusterStatus& view) {
+    return std::ranges::count(view.holders, "down", &HolderStatus::state);
+  };
+  if (down(own) > down(status)) return fmt::format(" does not reach {} holders", down(own));
+  return own.policy == status.policy ? "" : " has another policy: " + settings_in(own.policy);
+}
+
 // Also adds the certificates that only the other gateways know.
 void print_gateways(ClusterStatus& status, const Access& access) {
   std::map<std::string, std::future<std::optional<ClusterStatus>>> answers;
@@ -84,10 +95,7 @@ void print_gateways(ClusterStatus& status, const Access& access) {
   }
   for (const char* label = "gateways"; const auto& [name, url] : status.gateways_by_name) {
     const std::optional<ClusterStatus> own = answers[name].get();
-    const std::string remark = !own ? " does not answer"
-                               : own->policy.empty() || own->policy == status.policy
-                                   ? ""
-                                   : " has another policy: " + settings_in(own->policy);
+    const std::string remark = own ? remark_on(*own, status) : " does not answer";
     fmt::print("{:<9} {} at {}{}\n", std::exchange(label, ""), name, url, remark);
     if (own) status.certificates_expire.insert(own->certificates_expire.begin(), own->certificates_expire.end());
   }

@@ -53,20 +53,28 @@ HttpAnswer Client::with_backoff(Duration longest_wait, const std::function<HttpA
 
 HttpAnswer Client::first_answer(const HttpCall& call, Duration timeout) {
   std::optional<HttpAnswer> last_resort;
+  std::optional<Fault> silence;
   for (size_t tries = 1; tries <= access_.gateways.size(); ++tries) {
     std::optional<FailoverWatch> watch;
     if (tries < access_.gateways.size() || last_resort) watch.emplace(access_, current_);
     const std::stop_token relieved = watch ? watch->token() : std::stop_token();
     try {
-      HttpAnswer answer = connection(current_).call(call, Clock::now() + timeout, relieved);
+      HttpAnswer answer = connection(current_).call(call, timeout, relieved);
       if (!answer.lacks_catalog) return answer;
       if (!last_resort || answer.status == 200) last_resort = std::move(answer);
       add_listed(connection(current_).call({"GET", "/v1/gateways"}, Clock::now() + kLongestPatience), access_);
       current_ = (current_ + 1) % access_.gateways.size();
     } catch (const Fault& fault) {
       current_ = watch && relieved.stop_requested() ? watch->gateway() : (current_ + 1) % access_.gateways.size();
-      if (fault.kind != FaultKind::unavailable || (tries == access_.gateways.size() && !last_resort)) throw;
+      if (fault.kind != FaultKind::unavailable) throw;
+      silence = fault;
     }
+  }
+  if (!last_resort) throw Fault(*silence);
+  // One gateway's refusal does not say what a silent one has done.
+  if (silence && last_resort->status != 200) {
+    throw Fault(silence->kind, "no_answer",
+                fmt::format("{}; another gateway does not reach the catalog", silence->what()));
   }
   if (last_resort->status == 200 && !std::exchange(has_warned_, true)) {
     fmt::print(stderr, "warning: no gateway reaches the catalog, so this may lack the latest changes\n");

@@ -38,7 +38,8 @@ std::string body_or_throw(HttpAnswer answer) {
 }
 
 struct GatewayConnection::State {
-  asio::awaitable<void> exchange(const HttpCall& call, bool connect, HttpAnswer& answer) {
+  asio::awaitable<void> exchange(const HttpCall& call, bool connect, Duration renewal, Time& give_up,
+                                 HttpAnswer& answer) {
     if (connect) co_await line->secure();
     http::request<http::span_body<const char>> request(http::string_to_verb(call.method), url.prefix + call.path, 11);
     request.set(http::field::host, url.authority);
@@ -65,7 +66,10 @@ struct GatewayConnection::State {
     const Time begun = Clock::now();
     if (call.on_line && parser.get()[http::field::content_type] == "application/x-ndjson")
       co_await read_lines(buffer, parser, call.on_line);
-    if (!parser.is_done()) co_await http::async_read(line->stream(), buffer, parser, asio::use_awaitable);
+    while (!parser.is_done()) {
+      co_await http::async_read_some(line->stream(), buffer, parser, asio::use_awaitable);
+      give_up = std::max(give_up, Clock::now() + renewal);
+    }
     reusable = !write_error && parser.keep_alive();
     answer = {static_cast<int>(parser.get().result_int()), std::move(parser.get().body()), begun - sent,
               Clock::now() - begun};
@@ -96,8 +100,10 @@ struct GatewayConnection::State {
     }
   }
 
-  // `deadline` is asked for once the round trip is known, with whether the connection is new.
-  using Deadline = std::function<Time(bool is_new)>;
+  struct Deadline {
+    std::function<Time(bool is_new)> first;  // Asked for once the round trip is known.
+    Duration renewal{};                      // What any bytes of the answer earn.
+  };
 
   HttpAnswer call_once(const HttpCall& call, Time open_by, const Deadline& deadline, const std::stop_token& stop) {
     const bool connect = !std::exchange(reusable, false);
@@ -109,7 +115,8 @@ struct GatewayConnection::State {
       round_trip = Clock::now() - began;
     }
     HttpAnswer answer;
-    line->run(exchange(call, connect, answer), deadline(connect));
+    Time give_up = deadline.first(connect);
+    line->run(exchange(call, connect, deadline.renewal, give_up, answer), give_up);
     if (answer.status >= 502 && answer.status <= 504 && reason_of(answer).empty()) {
       throw Fault(FaultKind::unavailable, "no_answer",
                   fmt::format("no answer from {}: a proxy gave the status {}", url.authority, answer.status));
@@ -119,7 +126,7 @@ struct GatewayConnection::State {
 
   HttpAnswer call(const HttpCall& call, Time open_by, const Deadline& deadline, const std::stop_token& stop) {
     if (reusable) {
-      const Time give_up = deadline(false);
+      const Time give_up = deadline.first(false);
       try {
         return call_once(call, open_by, deadline, stop);
       } catch (const Fault&) {
@@ -143,7 +150,12 @@ GatewayConnection::GatewayConnection(const Access& access, const std::string& ur
 GatewayConnection::~GatewayConnection() = default;
 
 HttpAnswer GatewayConnection::call(const HttpCall& call, Time deadline, const std::stop_token& stop) {
-  return state_->call(call, deadline, [deadline](bool) { return deadline; }, stop);
+  return state_->call(call, deadline, {[deadline](bool) { return deadline; }}, stop);
+}
+
+HttpAnswer GatewayConnection::call(const HttpCall& call, Duration longest_silence, const std::stop_token& stop) {
+  const Time deadline = Clock::now() + longest_silence;
+  return state_->call(call, deadline, {[deadline](bool) { return deadline; }, longest_silence}, stop);
 }
 
 HttpAnswer GatewayConnection::call(const HttpCall& call, Patience patience, const std::stop_token& stop) {
@@ -151,7 +163,7 @@ HttpAnswer GatewayConnection::call(const HttpCall& call, Patience patience, cons
     const int round_trips = 1 + (is_new && state_->url.secure ? kTlsRoundTrips : 0);
     return Clock::now() + patience.answer + round_trips * state_->round_trip;
   };
-  return state_->call(call, Clock::now() + patience.opening, deadline, stop);
+  return state_->call(call, Clock::now() + patience.opening, {deadline}, stop);
 }
 
 }  // namespace dlvr

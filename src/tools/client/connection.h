@@ -57,6 +57,8 @@ class GatewayConnection {
   // Throws an unavailable Fault with the reason "no_answer" unless a whole answer has come by the deadline, or
   // before `stop` is raised. So it does if a proxy answers that its gateway is down.
   HttpAnswer call(const HttpCall& call, Time deadline, const std::stop_token& stop = {});
+  // The time begins anew whenever bytes of the answer come.
+  HttpAnswer call(const HttpCall& call, Duration longest_silence, const std::stop_token& stop = {});
   HttpAnswer call(const HttpCall& call, Patience patience, const std::stop_token& stop = {});
 
  private:

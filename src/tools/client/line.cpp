@@ -101,7 +101,7 @@ void Line::close() {
   stream_.next_layer().close();
 }
 
-void Line::run(asio::awaitable<void> task, Time deadline) {
+void Line::run(asio::awaitable<void> task, const Time& deadline) {
   std::optional<std::exception_ptr> outcome;
   asio::co_spawn(io_, std::move(task), [&](std::exception_ptr error) { outcome = std::move(error); });
   io_.restart();

@@ -30,7 +30,7 @@ class Line {
   void close();
 
   // Runs `task` to its end. If it fails or is not done by the deadline, closes the line and throws "no_answer".
-  void run(boost::asio::awaitable<void> task, Time deadline);
+  void run(boost::asio::awaitable<void> task, const Time& deadline);  // The task may put it off.
 
   boost::asio::io_context& io() { return io_; }
   Stream& stream() { return stream_; }
