@@ -8,6 +8,6 @@
 
 **Fix.** Before an upload by name is denied its dataset or timestep, the gateway catches up with the catalog. If it cannot, the answer is a 503.
 
-**Limit.** Reads and frames there still get the 404: the API allows them no 503 for this.
+**Since then.** No gateway [denies anything from memory](../unknown-is-not-no.md), so uploads need no rule of their own.
 
 **Test.** `test_a_gateway_without_the_catalog_denies_no_upload_a_name_that_is_in_use_again`.
