@@ -238,7 +238,7 @@ def test_an_unknown_token_is_denied_at_once_while_the_catalog_is_slow(start_clus
         assert time.monotonic() - began < 0.2
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="it waits to learn whether the dataset is new, rather than guess")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits to learn whether the dataset is new")
 def test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:
