@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from PIL import Image
 
-from . import labels, provenance
+from . import labels, provenance, style
 from .errors import DlvrError
 from .frame import Frame, Json
 
@@ -23,6 +23,7 @@ _EXPONENT_INCHES = 0.2
 _BAR_COLOURS = 512
 
 
+@style.ours_unless_given_axes
 def figure(
     frame: Frame,
     dataset: Json,
@@ -46,7 +47,7 @@ def figure(
         ax, bar = _new_axes(frame, colour_bar)
     else:
         bar = labels.colour_bar_beside(ax) if colour_bar else None
-    provenance.attach(ax.imshow(frame.image, interpolation="none"), frame.manifest)
+    provenance.attach(ax.imshow(frame.image, origin="upper", aspect="equal", interpolation="none"), frame.manifest)
     ax.set_axis_off()
 
     _annotate(ax, frame, dataset, time=time, scale_bar=scale_bar)
@@ -54,8 +55,8 @@ def figure(
         key = "colour_by" if "colour_by" in frame.request else "transfer"
         if key == "colour_by":
             dataset = colour_dataset or {"name": frame.request[key]["dataset"]}
-        if (style := frame.shorthand[key])["scale"] == "symlog":
-            linear_width = linear_width or style["linear_width"]
+        if (colours := frame.shorthand[key])["scale"] == "symlog":
+            linear_width = linear_width or colours["linear_width"]
         _draw_colour_bar(bar, frame.request[key], linear_width)
         labels.label_colour_bar(bar, dataset)
     return ax.figure.figure
@@ -82,9 +83,10 @@ def labelled(frames: Iterable[Frame], dataset: Json) -> Iterator[Image.Image]:
             pixels[:, : frame.image.shape[1], :3] = on_white(Image.fromarray(frame.image))
             for label in *ax.lines, *ax.texts:
                 label.remove()
-            _annotate(ax, frame, dataset, time=True, scale_bar=True)
-            for label in *ax.lines, *ax.texts:
-                ax.draw_artist(label)
+            with style.default_settings():
+                _annotate(ax, frame, dataset, time=True, scale_bar=True)
+                for label in *ax.lines, *ax.texts:
+                    ax.draw_artist(label)
             picture = Image.fromarray(pixels).convert("RGB")
             picture.info["manifest"] = frame.manifest
             yield picture
@@ -112,7 +114,7 @@ def _annotate(ax: Any, frame: Frame, dataset: Json, *, time: bool, scale_bar: bo
     if time:
         labels.stamp_time(ax, dataset, frame.request["timestep"], on_dark=on_dark)
     if scale_bar:
-        labels.add_scale_bar(ax, dataset, _width_in_view(frame.request), on_dark=on_dark)
+        labels.add_scale_bar(ax, dataset, _width_in_view(frame.request) / frame.image.shape[1], on_dark=on_dark)
     if frame.rays != frame.size:
         labels.add_note(ax, frame.describe_rays(), on_dark=on_dark)
     if missing := len(frame.missing_blocks):
@@ -126,7 +128,7 @@ def _new_axes(frame: Frame, has_bar: bool) -> tuple[Any, Any]:
     dpi = max(height, width) / _PICTURE_INCHES
     share = width / (width + round(_BAR_INCHES * dpi)) if has_bar else 1
     # Matplotlib rounds a figure's size in pixels down, and a picture's up.
-    result = labels.new_figure(figsize=((width / share + 1e-6) / dpi, (height + 1e-6) / dpi), dpi=dpi)
+    result = style.new_figure(figsize=((width / share + 1e-6) / dpi, (height + 1e-6) / dpi), dpi=dpi)
     if channels == 4:
         result.patch.set_alpha(0)
     picture = result.add_axes((0, 0, share * (1 - 1e-7), 1 - 1e-7))

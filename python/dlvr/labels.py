@@ -2,37 +2,19 @@
 
 from __future__ import annotations
 
-import io
 import math
 from collections.abc import Callable
-from functools import cache, partial
-from typing import TYPE_CHECKING, Any
+from functools import partial
+from typing import Any
 
 from .frame import Json
 
-if TYPE_CHECKING:
-    from matplotlib.figure import Figure
+# For names and units, which are neither Matplotlib's formulas nor TeX.
+PLAIN_TEXT = {"parse_math": False, "usetex": False}
 
 _SUPERSCRIPTS = str.maketrans("-0123456789", "⁻⁰¹²³⁴⁵⁶⁷⁸⁹")
 _LONGEST_BAR, _BAR_RIGHT = 0.3, 0.96  # Of the panel's width.
 _USUAL_DIGITS, _MOST_DIGITS = 6, 17
-
-
-@cache
-def _notebook_figure() -> Any:
-    from matplotlib.figure import Figure
-
-    class NotebookFigure(Figure):  # type: ignore[misc]
-        def _repr_png_(self) -> bytes:
-            self.savefig(png := io.BytesIO(), format="png")
-            return png.getvalue()
-
-    return NotebookFigure
-
-
-def new_figure(**options: Any) -> Figure:
-    """One that shows inline in a notebook, without pyplot."""
-    return _notebook_figure()(**options)
 
 
 def quantity(number: float, units: str | None, precision: int = _USUAL_DIGITS) -> str:
@@ -57,11 +39,13 @@ def with_units(name: str, units: str | None) -> str:
 
 def colour_bar_beside(ax: Any) -> Any:
     """Axes as tall as the panel, whatever its aspect. A constrained or tight layout makes room for them."""
-    return ax.inset_axes((1.03, 0, 0.045, 1))
+    bar = ax.inset_axes((1.03, 0, 0.045, 1))
+    bar.grid(False, which="both")
+    return bar
 
 
 def label_colour_bar(bar: Any, dataset: Json) -> None:
-    bar.set_ylabel(with_units(dataset.get("field") or dataset["name"], dataset.get("units")), parse_math=False)
+    bar.set_ylabel(with_units(dataset.get("field") or dataset["name"], dataset.get("units")), **PLAIN_TEXT)
 
 
 def _ink(on_dark: bool) -> Json:
@@ -79,24 +63,24 @@ def stamp_time(ax: Any, dataset: Json, timestep: int, *, on_dark: bool = True) -
         time = times[timestep]
         step = min((abs(other - time) for other in times if other != time), default=0)
         when = f"t = {quantity(time, dataset.get('time_units'), digits_for(time, step))}"
-    ax.text(0.03, 0.97, when, va="top", transform=ax.transAxes, parse_math=False, **_ink(on_dark))
+    ax.text(0.03, 0.97, when, va="top", transform=ax.transAxes, **PLAIN_TEXT, **_ink(on_dark))
 
 
 def add_note(ax: Any, note: str, *, on_dark: bool) -> None:
     ax.text(0.97, 0.97, note, ha="right", va="top", transform=ax.transAxes, **_ink(on_dark)).set_fontsize("small")
 
 
-def add_scale_bar(ax: Any, dataset: Json, width: float, *, on_dark: bool = True) -> None:
-    """`width` is the length that the panel's width stands for now. The bar follows later changes of its limits."""
+def add_scale_bar(ax: Any, dataset: Json, length_per_x: float, *, on_dark: bool = True) -> None:
+    """`length_per_x` is the length that one unit of the x axis stands for. The bar follows the axis's limits."""
     from matplotlib.lines import Line2D
     from matplotlib.patheffects import withStroke
 
     ink, outline = _ink(on_dark), withStroke(linewidth=3.5, foreground="black" if on_dark else "white")
     bar = Line2D([], [0.04, 0.04], color=ink["color"], linewidth=2, solid_capstyle="butt")
-    bar.set(transform=ax.transAxes, path_effects=[outline])
+    bar.set(linestyle="solid", marker="none", transform=ax.transAxes, path_effects=[outline])
     ax.add_artist(bar)
-    label = ax.text(_BAR_RIGHT, 0.06, "", ha="right", va="bottom", transform=ax.transAxes, parse_math=False, **ink)
-    fit = partial(_fit_scale_bar, bar, label, dataset.get("length_units"), width / abs(ax.viewLim.width))
+    label = ax.text(_BAR_RIGHT, 0.06, "", ha="right", va="bottom", transform=ax.transAxes, **PLAIN_TEXT, **ink)
+    fit = partial(_fit_scale_bar, bar, label, dataset.get("length_units"), length_per_x)
     fit()
     bar.draw = partial(_draw_fitted, bar, fit)
 

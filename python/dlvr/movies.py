@@ -181,7 +181,9 @@ def _png_of(frame: Picture, **pillow_options: Any) -> bytes:
         (notes := PngInfo()).add_text("Comment", packed([frame.info["manifest"]]))
         frame.save(png, "png", pnginfo=notes, **pillow_options)
     else:
-        frame.savefig(png, format="png", pil_kwargs=pillow_options)
+        frame.savefig(
+            png, format="png", dpi="figure", bbox_inches=frame.bbox_inches, transparent=False, pil_kwargs=pillow_options
+        )
     return png.getvalue()
 
 

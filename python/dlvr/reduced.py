@@ -10,6 +10,7 @@ import numpy as np
 
 from . import labels
 from .frame import Json
+from .style import new_figure, ours_unless_given_axes
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
@@ -62,30 +63,34 @@ class _Binned(Reduced):
         """Halfway between the edges."""
         return _one_or_all([np.add(axis["edges"][1:], axis["edges"][:-1]) / 2 for axis in self.answer["bins"]])
 
-    def _figure(self, values: Any, label: str, ax: Any, scale: str | None) -> Figure:
+    @ours_unless_given_axes
+    def _figure(self, values: Any, label: str, *, ax: Any, scale: str | None) -> Figure:
         from matplotlib.colors import LogNorm
 
-        ax = ax or labels.new_figure(figsize=(6.4, 4.8), dpi=150, layout="constrained").add_subplot()
+        ax = ax or new_figure(figsize=(6.4, 4.8), dpi=150, layout="constrained").add_subplot()
         shown = values[np.isfinite(values)]
         scale = scale or ("log" if shown.size and 0 < shown.min() < shown.max() / 100 else "linear")
         axes = [(np.array(axis["edges"]), self._label_of(axis)) for axis in self.answer["bins"]]
         if np.ndim(self.timestep):
             if len(axes) == 2:
                 raise ValueError("a figure has room for two axes of bins, or for one and time")
-            has_times = bool(np.all(np.diff(self.time) > 0))
+            timesteps, rows = np.unique(self.timestep, return_index=True)
+            steps = np.diff(self.time[rows])
+            has_times = np.isfinite(self.time).all() and (np.all(steps > 0) or np.all(steps < 0))
             when = labels.with_units("time", self.answer["time_units"]) if has_times else "timestep"
-            axes.append((_edges_around(self.time if has_times else self.timestep), when))
-            values = values.T
+            axes.append((_edges_around(self.time[rows] if has_times else timesteps), when))
+            values = values[rows].T
         for (edges, name), axis in zip(axes, "xy", strict=False):
-            getattr(ax, f"set_{axis}label")(name, parse_math=False)
+            getattr(ax, f"set_{axis}label")(name, **labels.PLAIN_TEXT)
             getattr(ax, f"set_{axis}scale")("log" if _is_geometric(edges) else "linear")
         if len(axes) == 1:
             ax.stairs(values, axes[0][0], baseline=None)
             ax.set_yscale(scale)
-            ax.set_ylabel(label, parse_math=False)
+            ax.set_ylabel(label, **labels.PLAIN_TEXT)
         else:
-            mesh = ax.pcolormesh(axes[0][0], axes[1][0], values.T, norm=LogNorm() if scale == "log" else None)
-            ax.figure.colorbar(mesh, cax=labels.colour_bar_beside(ax)).ax.set_ylabel(label, parse_math=False)
+            norm = LogNorm() if scale == "log" else None
+            mesh = ax.pcolormesh(axes[0][0], axes[1][0], values.T, norm=norm, shading="flat")
+            ax.figure.colorbar(mesh, cax=labels.colour_bar_beside(ax)).ax.set_ylabel(label, **labels.PLAIN_TEXT)
         if missing := np.concatenate([np.ravel(blocks) for blocks in [[], *self.missing_blocks]]).size:
             ax.set_title(f"{missing} blocks are missing", color="firebrick")
         return ax.figure.figure
@@ -102,7 +107,7 @@ class Profile(_Moments, _Binned):
 
     def figure(self, *, ax: Any = None, scale: str | None = None) -> Figure:
         """Draws the means. `scale` is linear or log. Needs Matplotlib."""
-        return self._figure(self.mean, "mean " + self._label_of({"dataset": self.dataset}), ax, scale)
+        return self._figure(self.mean, "mean " + self._label_of({"dataset": self.dataset}), ax=ax, scale=scale)
 
 
 @dataclass(frozen=True, eq=False)
@@ -112,7 +117,7 @@ class Histogram(_Binned):
     def figure(self, *, ax: Any = None, scale: str | None = None) -> Figure:
         """Draws the weights, or the counts. `scale` is linear or log. Needs Matplotlib."""
         label = "sum of weights" if "weight" in self.answer else "voxels"
-        return self._figure(np.where(self.count > 0, self.weight, np.nan), label, ax, scale)
+        return self._figure(np.where(self.count > 0, self.weight, np.nan), label, ax=ax, scale=scale)
 
 
 def _one_or_all(arrays: list[Any]) -> Any:

@@ -15,6 +15,7 @@ from .colormaps import matplotlib_colormap
 from .frame import Json
 from .gateways import Gateways
 from .quantities import in_units
+from .style import new_figure, ours_unless_given_axes
 from .voxels import LEVELS, Triple, Voxels, as_lengths, bounds_of, read_voxels, voxels_meeting
 
 if TYPE_CHECKING:
@@ -105,6 +106,7 @@ class Panel:
     manifest: Json
 
 
+@ours_unless_given_axes
 def draw_panel(
     panel: Panel,
     *,
@@ -128,10 +130,10 @@ def draw_panel(
     colours = matplotlib_colormap(colormap or ("coolwarm" if norm.vmin == -norm.vmax else "inferno"))
     # On a log scale, Matplotlib would show zero as no data.
     shown = np.where(is_finite & (panel.values <= 0), norm.vmin, panel.values) if scale == "log" else panel.values
-    ax = ax or labels.new_figure(figsize=(6.4, 5.12), dpi=150, layout="constrained").add_subplot()
+    ax = ax or new_figure(figsize=(6.4, 5.12), dpi=150, layout="constrained").add_subplot()
     # At its usual stage, Matplotlib rescales the values before the norm, which loses all but eight decades.
     style = {"cmap": colours, "norm": norm, "interpolation": "none", "interpolation_stage": "rgba"}
-    image = ax.imshow(shown.astype(np.float64), origin="lower", extent=panel.extent, **style)
+    image = ax.imshow(shown.astype(np.float64), origin="lower", aspect="equal", extent=panel.extent, **style)
     provenance.attach(image, panel.manifest)
 
     # A coarse level's last voxels may reach past the volume.
@@ -140,14 +142,14 @@ def draw_panel(
     right, top = min(right, ends.get(across, right)), min(top, ends.get(up, top))
     ax.set(xlim=(left, right), ylim=(bottom, top))
     units = dataset.get("length_units")
-    ax.set_xlabel(labels.with_units(across, units), parse_math=False)
-    ax.set_ylabel(labels.with_units(up, units), parse_math=False)
+    ax.set_xlabel(labels.with_units(across, units), **labels.PLAIN_TEXT)
+    ax.set_ylabel(labels.with_units(up, units), **labels.PLAIN_TEXT)
     means = f", means of {1 << level}³ voxels" if level else ""
-    ax.set_title(panel.title + means, parse_math=False)
+    ax.set_title(panel.title + means, **labels.PLAIN_TEXT)
     if time:
         labels.stamp_time(ax, dataset, panel.timestep)
     if scale_bar:
-        labels.add_scale_bar(ax, dataset, right - left)
+        labels.add_scale_bar(ax, dataset, 1)
     if colour_bar:
         bar = ax.figure.colorbar(image, cax=labels.colour_bar_beside(ax)).ax
         labels.label_colour_bar(bar, dataset)
