@@ -571,6 +571,11 @@ components:
         of: {enum: [integral, mean, max, min], default: integral}
         dataset: {type: string}
         dataset_id: {type: string}
+        input_ids: {type: object, maxProperties: 9, additionalProperties: {type: string}, description: Ids by name.}
+        left_out:
+          type: array
+          description: Pairs of a timestep and the blocks that are to count as missing. Needs allow_missing.
+          items: {type: array, minItems: 2, maxItems: 2}
         timestep: {type: integer, minimum: 0}
         timesteps: {oneOf: [{const: all}, {type: array, minItems: 1, items: {type: integer, minimum: 0}}]}
         level: {type: integer, minimum: 0, maximum: 3, default: 0}

@@ -6,7 +6,9 @@ import contextlib
 import json
 import threading
 import warnings
+from collections import Counter
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -14,11 +16,13 @@ from tqdm.auto import tqdm
 
 from .errors import MissingBlocksWarning, Refused, Unreachable
 from .frame import Json
-from .gateways import Gateways, dataset_path, to_json
+from .gateways import LONGEST_ROUND_TRIP_S, Gateways, OnLine, dataset_path, to_json
 from .voxels import READ_TIMEOUT_S
 
 # Gets the share of the work that is done, from 0 to 1.
 ShareDone = Callable[[float], None]
+
+_MOST_ROUNDS_WITHOUT_RESULT = 4
 
 
 class _Bar:
@@ -77,27 +81,43 @@ class _Picture:
         return self._values
 
 
+@dataclass
+class _Series:
+    """Results that belong together: they are of the same datasets, in the same bins."""
+
+    first: Json
+    results: dict[int, Json] = field(default_factory=dict)
+
+    @property
+    def timesteps(self) -> list[int]:
+        return list(self.first.get("timesteps", [self.first["timestep"]]))
+
+    @property
+    def left(self) -> list[int]:
+        return [timestep for timestep in self.timesteps if timestep not in self.results]
+
+    def suits(self, line: Json) -> bool:
+        return all(line.get(key) == self.first.get(key) for key in ("input_ids", "bins"))
+
+
 class _Call:
-    """Two gateways may answer at once, if the first seemed stalled. Their results are the same."""
+    """Two gateways may answer at once, if the first seemed stalled. Each may then have begun a series of its own."""
 
     def __init__(self, request: Json, progress: ShareDone | None) -> None:
         self._request, self._progress = request | {"progress": True, "binary": True}, progress
         self._lock = threading.Lock()
-        self._timesteps: list[int] = []
-        self._results: dict[int, Json] = {}
+        self._series: list[_Series] = []
         self._pictures: dict[threading.Thread, _Picture] = {}  # Two gateways may lack different blocks.
         self._done_before = self._done = 0.0
 
     def body(self) -> bytes:
-        """Asks only for what has not come, with the same edges."""
+        """Asks only for what has not come, of the same datasets and with the same edges."""
         with self._lock:
-            left = [timestep for timestep in self._timesteps if timestep not in self._results]
-            if not left:
+            if not self._series or not (left := self._series[0].left):
                 return to_json(self._request).encode()
-            first = self._results[self._timesteps[0]]
             self._done_before = self._done
-            rest = {"timesteps": left, "dataset_id": first["dataset_id"], "bins": first.get("bins")}
-            return to_json(self._request | rest).encode()
+            rest = {key: self._series[0].first.get(key) for key in ("input_ids", "bins", "left_out")}
+            return to_json(self._request | rest | {"timesteps": left}).encode()
 
     def take(self, text: bytes) -> memoryview | None:
         line, thread = json.loads(text), threading.current_thread()
@@ -113,20 +133,51 @@ class _Call:
             elif line["status"] == "ok":
                 if "shape" in line:
                     line["values"] = self._pictures.pop(thread).whole()
-                self._timesteps = self._timesteps or line.get("timesteps", [line["timestep"]])
-                self._results.setdefault(line["timestep"], line)
+                if not (series := next((each for each in self._series if each.suits(line)), None)):
+                    self._series.append(series := _Series(line))
+                series.results.setdefault(line["timestep"], line)
             else:
                 raise Refused(line, line["http_status"])
         return None
 
     def results(self) -> list[Json]:
         with self._lock:
-            if not self._timesteps or set(self._timesteps).difference(self._results):
+            if not (whole := next((series for series in self._series if not series.left), None)):
                 raise Unreachable("the gateway's answer broke off")
             progress, self._progress = self._progress, None
             if progress:
                 progress(1.0)
-            return [self._results[timestep] for timestep in self._timesteps]
+            return [whole.results[timestep] for timestep in whole.timesteps]
+
+    def result_count(self) -> int:
+        with self._lock:
+            return sum(len(series.results) for series in self._series)
+
+
+def _post_in_rounds(
+    gateways: Gateways, path: str, body: bytes | Callable[[], bytes], take: OnLine, result_count: Callable[[], int]
+) -> None:
+    """A long call may outlast every gateway, as they are restarted in turn. So all are tried again if one has worked."""
+    heard = threading.Event()
+
+    def on_line(text: bytes) -> memoryview | None:
+        heard.set()
+        return take(text)
+
+    if len(gateways.urls) == 1 and not gateways.have_answered:
+        with contextlib.suppress(Unreachable):
+            gateways.probe(gateways.urls[0], LONGEST_ROUND_TRIP_S)
+    rounds: Counter[int] = Counter()
+    while True:
+        heard.clear()
+        try:
+            if last := gateways.call_for_bytes("POST", path, body, timeout_s=READ_TIMEOUT_S, on_line=on_line):
+                take(last)
+            return
+        except Unreachable:
+            rounds[results := result_count()] += 1
+            if not heard.is_set() or rounds[results] == _MOST_ROUNDS_WITHOUT_RESULT:
+                raise
 
 
 def call_derivation(gateways: Gateways, name: str, request: Json, progress: bool | ShareDone) -> Json:
@@ -142,8 +193,7 @@ def call_derivation(gateways: Gateways, name: str, request: Json, progress: bool
             show(line.get("done", 1.0))
 
         body, path = to_json(request | {"progress": True}).encode(), dataset_path(name) + "/derive"
-        if last := gateways.call_for_bytes("POST", path, body, timeout_s=READ_TIMEOUT_S, on_line=take):
-            take(last)
+        _post_in_rounds(gateways, path, body, take, lambda: len(saved))
     if not saved:
         raise Unreachable("the gateway's answer broke off")
     return saved
@@ -153,9 +203,7 @@ def call_reduction(gateways: Gateways, request: Json, progress: bool | ShareDone
     """Gives each timestep's answer."""
     with _showing(request["dataset"], progress) as show:
         call = _Call(request, show)
-        last = gateways.call_for_bytes("POST", "/v1/reductions", call.body, timeout_s=READ_TIMEOUT_S, on_line=call.take)
-        if last:
-            call.take(last)
+        _post_in_rounds(gateways, "/v1/reductions", call.body, call.take, call.result_count)
         answers = call.results()
     if missing := sum(len(answer["missing_blocks"]) for answer in answers):
         warnings.warn(

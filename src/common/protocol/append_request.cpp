@@ -1,6 +1,5 @@
 #include "common/protocol/append_request.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 
 #include "common/base/fault.h"
 #include "common/protocol/dataset_json.h"
+#include "common/protocol/units.h"
 
 namespace dlvr {
 namespace {
@@ -39,19 +39,6 @@ void require_same_fields(const Json& has, const Json& wanted) {
   if (!differences.empty()) clash(differences);
 }
 
-// One spelling for "hours since 2020-01-01" and "hour since 2020-1-1T00:00:00Z". Other units stay as they are.
-std::string respelled(const std::string& time_units) {
-  static const std::regex since(
-      R"(([a-z]*(?:second|minute|hour|day))s? since (\d{1,4})-(\d\d?)-(\d\d?))"
-      R"((?:[ T](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.0*)?)?)?)? ?(?:Z|UTC|\+00:?00)?( \(\w+\))?)",
-      std::regex::icase);
-  std::smatch parts;
-  if (!std::regex_match(time_units, parts, since)) return time_units;
-  const auto number = [&](int part) { return parts[part].matched ? std::stoi(parts[part]) : 0; };
-  return fmt::format("{}s since {}-{}-{} {}:{}:{}{}", boost::to_lower_copy(parts.str(1)), number(2), number(3),
-                     number(4), number(5), number(6), number(7), parts.str(8));
-}
-
 // As g/cm3, g/cm^3 and g/cm**3 are.
 bool are_spelt_alike(const std::string& units, const std::string& others) {
   static const std::regex power(R"(([a-zA-Z])(\^|\*\*))");
@@ -64,7 +51,7 @@ void require_same_fields(const Dataset& dataset, Dataset wanted) {
           (dataset.expression.empty() ? "loaded" : "derived as " + dataset.expression));
   if (dataset.inputs != wanted.inputs)
     clash("inputs: it was derived from earlier datasets of those names. Delete it first.");
-  if (respelled(wanted.time_units) == respelled(dataset.time_units)) wanted.time_units = dataset.time_units;
+  if (is_same_unit(wanted.time_units, dataset.time_units)) wanted.time_units = dataset.time_units;
   if (are_spelt_alike(wanted.units, dataset.units)) wanted.units = dataset.units;
   // Release 0.2.0 kept no unit of length, whatever a file said.
   if (!dataset.conversion && wanted.conversion && dataset.length_units.empty()) wanted.length_units.clear();

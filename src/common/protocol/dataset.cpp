@@ -34,20 +34,6 @@ void validate_name(const std::string& name) {
                       kMaxNameLength));
 }
 
-void require_same_grid(const Dataset& one, const Dataset& other) {
-  const auto require_same = [&](const char* key, const auto& ours, const auto& theirs) {
-    if (ours == theirs) return;
-    throw Fault(FaultKind::bad_input, "bad_request",
-                fmt::format(R"(the datasets "{}" and "{}" must have the same shape, block, origin and spacing, )"
-                            "but have the {} {} and {}",
-                            one.name, other.name, key, fmt::join(ours, ","), fmt::join(theirs, ",")));
-  };
-  require_same("shape", one.geometry.shape, other.geometry.shape);
-  require_same("block", std::array{one.geometry.block}, std::array{other.geometry.block});
-  require_same("origin", one.geometry.origin, other.geometry.origin);
-  require_same("spacing", one.geometry.spacing, other.geometry.spacing);
-}
-
 void validate(const Dataset& dataset) {
   validate_name(dataset.name);
   if (!dataset.beside.empty()) validate_name(dataset.beside);

@@ -39,9 +39,6 @@ constexpr int kMaxInputs = 8, kMaxExpressionBytes = 1000;
 // Throws a Fault that names the field.
 void validate(const Dataset& dataset);
 
-// Throws a Fault unless their voxels can be taken in pairs.
-void require_same_grid(const Dataset& one, const Dataset& other);
-
 // For the names of datasets and users: 1 to 128 letters, digits, '.', '_' or '-', the first a letter or a digit.
 bool is_valid_name(std::string_view name);
 void validate_name(const std::string& name);

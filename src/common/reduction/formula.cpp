@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cfloat>
 #include <charconv>
 #include <numbers>
 #include <ranges>
@@ -49,7 +48,7 @@ class Parser {
 
   Formula parse() && {
     if (rest_.size() > kMaxExpressionBytes) field_.refuse(fmt::format("is longer than {} bytes", kMaxExpressionBytes));
-    if (is_valid_name(rest_)) return bare_formula(input_named(rest_));
+    if (is_valid_name(rest_) && !inputs_.no_datasets.contains(field_.text())) return bare_formula(input_named(rest_));
     read_operators(0);
     if (!rest_.empty()) refuse(rest_[0] == '^' ? "a power is written **" : "expected an operator");
     return std::move(formula_);
@@ -158,6 +157,12 @@ class Parser {
   void read_power() {
     read_factor();
     const double power = number_on_top() ? number_on_top()->number() : HUGE_VAL;
+    Formula::Step& base = *formula_.mutable_steps(formula_.steps_size() - 2);
+    if (number_on_top() && base.operation() == Formula::NUMBER) {
+      // Rounded only once, so that 10**-24 is 1e-24.
+      base.set_number(static_cast<double>(std::pow(static_cast<long double>(base.number()), power)));
+      return drop_number();
+    }
     if (std::abs(power) > kMaxWholePower || power != std::floor(power)) return add(Formula::POWER);
     drop_number();
     add(Formula::WHOLE_POWER, static_cast<int>(power));
@@ -190,11 +195,19 @@ class Parser {
                               std::ranges::find_if_not(rest_, [](char c) { return is_in_name(c) || c == '-'; }));
     const std::string_view word = take_while(is_in_name);
     if (word != longest) inputs_.hyphenated.push_back(longest);
+    if (is_built_in(word)) return read_built_in(word);
     if (take("(")) return read_call(word);
-    if (word == "pi") return add(Formula::NUMBER, 0, std::numbers::pi);
-    if (word == "x" || word == "y" || word == "z") return add(Formula::PLACE, word[0] - 'x');
     if (!is_valid_name(word)) refuse("no dataset can have that name");
     add(Formula::INPUT, input_named(word));
+  }
+
+  void read_built_in(std::string_view word) {
+    if (take("(")) {
+      expect(")");
+    } else {
+      inputs_.built_in.emplace(word);
+    }
+    word == "pi" ? add(Formula::NUMBER, 0, std::numbers::pi) : add(Formula::PLACE, word[0] - 'x');
   }
 
   void read_call(std::string_view name) {
@@ -216,6 +229,8 @@ class Parser {
 };
 
 }  // namespace
+
+bool is_built_in(std::string_view word) { return word == "x" || word == "y" || word == "z" || word == "pi"; }
 
 wire::Formula parse_formula(const JsonField& expression, FormulaInputs& inputs) {
   return Parser(expression, inputs).parse();
@@ -244,13 +259,6 @@ wire::Formula bare_formula(int input) {
 std::optional<int> bare_input(const wire::Formula& formula) {
   if (formula.steps_size() > 1 || formula.steps(0).operation() != Formula::INPUT) return std::nullopt;
   return formula.steps(0).index();
-}
-
-void require_float_range(const std::string& expression, double largest_magnitude) {
-  if (largest_magnitude == 0 || (largest_magnitude >= FLT_MIN && largest_magnitude <= FLT_MAX)) return;
-  throw Fault(FaultKind::bad_input, "out_of_range",
-              fmt::format("the values of {} reach {}{:.1e}, but float32 holds 1e-38 to 3e38: multiply it by a constant",
-                          expression, largest_magnitude < 1 ? "only " : "", largest_magnitude));
 }
 
 }  // namespace dlvr

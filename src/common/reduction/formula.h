@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,14 @@ struct FormulaInputs {
   std::vector<std::string> names;
   // Such as "run-2". Each was read as a difference, which is a mistake if a dataset has that name.
   std::vector<std::string> hyphenated;
+  // Likewise, those of x, y, z and pi that were not read as datasets, though nothing said so.
+  std::set<std::string> built_in;
+  // Of those four, the ones that are known to be no dataset even where they stand alone.
+  std::set<std::string> no_datasets;
 };
+
+// Whether it is x, y, z or pi.
+bool is_built_in(std::string_view word);
 
 // A text that is a valid name is that dataset. Throws a bad_input Fault that names the key and the place.
 wire::Formula parse_formula(const JsonField& expression, FormulaInputs& inputs);
@@ -35,8 +43,5 @@ constexpr int operands_of(wire::Formula::Operation operation) {
 wire::Formula bare_formula(int input);
 // The input, if the formula does nothing to it.
 std::optional<int> bare_input(const wire::Formula& formula);
-
-// A formula's values are rounded to floats. Throws a bad_input Fault if that would lose the largest of them.
-void require_float_range(const std::string& expression, double largest_magnitude);
 
 }  // namespace dlvr

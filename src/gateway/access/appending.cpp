@@ -1,10 +1,26 @@
 #include "gateway/access/appending.h"
 
+#include "catalog/records/families.h"
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
+#include "common/protocol/combining.h"
 #include "gateway/access/datasets.h"
 
 namespace dlvr {
+namespace {
+
+// Those whose times have parted already may each go on.
+void require_family_in_step(const Directory& directory, const DatasetEntry& before, const Dataset& grown) {
+  const Families families(directory);
+  const std::vector<uint32_t> timesteps = all_timesteps(grown);
+  for (const DatasetId id : families.members_with(before.id)) {
+    const DatasetPtr member = directory.find(id);
+    if (member && !obstacle_to_combining(before.description, member->description, timesteps))
+      require_combinable({&grown, &member->description}, timesteps);
+  }
+}
+
+}  // namespace
 
 Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::string name, AppendRequest request,
                                                         Permit permit) {
@@ -30,6 +46,8 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
       return;
     permit.require();
     if (is_closed(directory, *dataset)) throw closed_meanwhile();
+    // A derived dataset only follows its first input.
+    if (grown.description.expression.empty()) require_family_in_step(directory, *dataset, grown.description);
     grown.appended += grown.description.timesteps - before;
     require_room_for(grown, directory);
     txn.puts.push_back({keys::kDatasets + name, grown.encode()});

@@ -7,6 +7,7 @@
 #include "catalog/records/ready_marks.h"
 #include "common/base/secret.h"
 #include "common/protocol/append_request.h"
+#include "common/protocol/combining.h"
 #include "gateway/access/timely_edit.h"
 
 namespace dlvr {
@@ -17,18 +18,11 @@ constexpr size_t kBytesAroundADescription = 1 << 10;
 
 std::string subject_of(const std::string& dataset) { return "dataset/" + dataset; }
 
-// Gives the neighbour. Fields are taken in pairs by the number of their timestep, so those must be of one moment.
+// Gives the neighbour.
 DatasetPtr put_beside(const std::string& name, const Directory& directory, DatasetEntry& dataset) {
   const auto found = directory.datasets.find(name);
   if (found == directory.datasets.end()) throw no_such_dataset(name);
-  const Dataset &ours = dataset.description, &theirs = found->second->description;
-  require_same_grid(ours, theirs);
-  const auto [our_time, their_time] = std::ranges::mismatch(ours.times, theirs.times);
-  if (our_time != ours.times.end() && their_time != theirs.times.end()) {
-    throw Fault(FaultKind::bad_input, "bad_request",
-                fmt::format("times: {} has {} for timestep {}, not {}", name, *their_time,
-                            our_time - ours.times.begin(), *our_time));
-  }
+  require_combinable({&dataset.description, &found->second->description}, all_timesteps(dataset.description));
   const Families families(directory);
   const DatasetId founder = families.founder_of(found->second->id);
   if (founder != families.founder_of(dataset.id)) dataset.family = founder;

@@ -4,6 +4,7 @@
 
 #include "catalog/records/facts_cache.h"
 #include "common/net/result_by.h"
+#include "common/protocol/combining.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/frame_json.h"
 #include "gateway/access/appending.h"
@@ -268,6 +269,14 @@ Async<ReadyTimestep> DataService::ready_timestep(std::string name, std::optional
     if (is_denial && freshness == Freshness::from_memory) throw from_memory(fault);
     throw;
   }
+}
+
+void DataService::require_combinable(DatasetId one, DatasetId other, uint32_t timestep) const {
+  const Directory& directory = parts_->context.catalog.directory();
+  const DatasetPtr first = directory.find(one), second = directory.find(other);
+  if (!first || !second)
+    throw Fault(FaultKind::not_found, "no_such_dataset", "a dataset has been deleted in the meantime");
+  dlvr::require_combinable({&first->description, &second->description}, std::array{timestep});
 }
 
 AwaitedSummaries DataService::fetch_summaries(const std::string& name, std::optional<uint32_t> timestep) {

@@ -73,6 +73,8 @@ class DataService {
   // Without a timestep, the first that is ready. For a frame, it throws NoTime rather than wait for a silent catalog.
   Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep,
                                       std::optional<FrameLimit> frame = std::nullopt);
+  // From memory. See common/protocol/combining.h.
+  void require_combinable(DatasetId one, DatasetId other, uint32_t timestep) const;
   // What is still to come from the catalog of that timestep's summaries. It sends for them.
   AwaitedSummaries fetch_summaries(const std::string& dataset, std::optional<uint32_t> timestep);
 

@@ -72,7 +72,7 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
   }
   ReadyTimestep ready = co_await data_.ready_timestep(request.dataset, request.timestep, frame);
   if (request.colours) {
-    ReadyTimestep colours = co_await colours_for(request.dataset, ready.facts, *request.colours, frame);
+    ReadyTimestep colours = co_await colours_for(ready.facts->key, *request.colours, frame);
     ready.colours = std::make_shared<const ReadyTimestep>(std::move(colours));
   }
   if (!request.expansion) {
@@ -97,11 +97,10 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
   co_return ResolvedRequest{std::move(*request.expansion), std::move(ready)};
 }
 
-Async<ReadyTimestep> Resolver::colours_for(std::string dataset, std::shared_ptr<const TimestepFacts> facts,
-                                           std::string colours, std::optional<FrameLimit> frame) {
+Async<ReadyTimestep> Resolver::colours_for(TimestepKey key, std::string colours, std::optional<FrameLimit> frame) {
   try {
-    ReadyTimestep ready = co_await data_.ready_timestep(colours, facts->key.timestep, frame);
-    require_same_grid({dataset, facts->geometry}, {colours, ready.facts->geometry});
+    ReadyTimestep ready = co_await data_.ready_timestep(colours, key.timestep, frame);
+    data_.require_combinable(key.dataset, ready.facts->key.dataset, key.timestep);
     co_return ready;
   } catch (const Fault& fault) {
     if (fault.kind == FaultKind::unavailable) throw;

@@ -42,7 +42,7 @@ class Resolver {
                                  std::optional<double> link_bytes_per_s = std::nullopt);
 
   // The same timestep of the dataset that it is to be coloured by. Throws likewise.
-  Async<ReadyTimestep> colours_for(std::string dataset, std::shared_ptr<const TimestepFacts> facts, std::string colours,
+  Async<ReadyTimestep> colours_for(TimestepKey key, std::string colours,
                                    std::optional<FrameLimit> frame = std::nullopt);
 
   // Null if the deadline passes first. The counting goes on.

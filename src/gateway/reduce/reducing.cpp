@@ -6,7 +6,9 @@
 #include <cfloat>
 
 #include "common/net/time_slice.h"
+#include "common/protocol/combining.h"
 #include "common/protocol/dataset_json.h"
+#include "common/reduction/float_range.h"
 #include "gateway/blocks/bulk_threads.h"
 #include "gateway/blocks/upload_target.h"
 #include "gateway/reduce/fan_out.h"
@@ -52,15 +54,14 @@ void note_extremes(const ColumnTotals&, wire::Reduction&) {}
 
 class Reducer {
  public:
-  Reducer(Context& context, const ReductionRequest& request, const ReductionHooks& hooks)
-      : context_(context), request_(request), hooks_(hooks) {}
+  Reducer(Context& context, ReductionRequest request, const ReductionHooks& hooks)
+      : context_(context), request_(std::move(request)), hooks_(hooks) {}
 
   Async<std::string> run() {
     co_await find_data();
-    std::vector<const Dataset*> descriptions;
-    descriptions.reserve(datasets_.size());
-    for (const DatasetPtr& dataset : datasets_) descriptions.push_back(&dataset->description);
-    const wire::Reduction selection = placed(request_, descriptions);
+    co_await require_combinable_data();
+    require_unmistakable_words();
+    const wire::Reduction selection = placed(request_, geometry());
     passes_ = timesteps_.size() * (1 + std::ranges::count_if(request_.bins, needs_extremes));
     if (selection.has_columns()) passes_ *= part_count(selection);
     wire::Reduction reduction = selection;
@@ -80,18 +81,20 @@ class Reducer {
       } else {
         totals = co_await pass<Totals>(reduction, request_.fields, timestep, missing);
       }
-      for (const auto& [field, largest] : std::exchange(largest_, {})) require_float_range(field, largest);
       const auto write = [&] {
+        require_sound_rounding(reduction, request_.fields, reduction.has_columns() ? nullptr : &totals);
         Json json = reduction.has_columns() ? projection_json(reduction) : to_json(request_, reduction, totals);
         std::ranges::sort(missing);
         missing.erase(std::ranges::unique(missing).begin(), missing.end());
         json["missing_blocks"] = missing;
         if (request_.is_series && is_first) json["timesteps"] = timesteps_;
+        if (request_.is_series && is_first && !request_.left_out.empty()) json["left_out"] = request_.left_out;
         if (reduction.has_columns() && is_first) json["description"] = to_json(datasets_[0]->description);
         totals = {};
         return line_for(std::move(json), timestep);
       };
-      const size_t lists = is_first ? timesteps_.size() + datasets_[0]->description.times.size() : 0;
+      const size_t most_left_out = request_.left_out.size() * geometry().block_count();
+      const size_t lists = is_first ? timesteps_.size() + datasets_[0]->description.times.size() + most_left_out : 0;
       line = co_await off_loop_if_large(totals.size() + missing.size() + lists, write);
     }
     co_return line;
@@ -108,8 +111,10 @@ class Reducer {
       throw Fault(FaultKind::bad_input, "bad_request",
                   fmt::format("write `{}` for that dataset, or put spaces around a minus", name));
     }
+    co_await settle_lone_words();
     for (const std::string& name : request_.inputs.names) {
-      const std::optional<DatasetId> id = datasets_.empty() ? request_.dataset_id : std::nullopt;
+      std::optional<DatasetId> id;
+      if (request_.input_ids.contains(name)) id = request_.input_ids.at(name);
       datasets_.push_back(co_await find_same_dataset(context_, name, id, last));
     }
     if (timesteps_.empty()) {
@@ -120,6 +125,9 @@ class Reducer {
         std::erase_if(timesteps_, [&](uint32_t timestep) { return !std::ranges::binary_search(ready, timestep); });
       }
       if (timesteps_.empty() || !request_.is_series) timesteps_.resize(1);
+      // Some may have been appended meanwhile, and their times are needed.
+      for (DatasetPtr& dataset : datasets_)
+        dataset = co_await find_same_dataset(context_, dataset->description.name, dataset->id, timesteps_.back());
       co_return;
     }
     TimeSlice slice;
@@ -130,7 +138,55 @@ class Reducer {
     }
   }
 
-  // Over all the timesteps, so that they share their edges.
+  Async<> require_combinable_data() {
+    std::vector<DatasetPtr> all = datasets_;
+    for (const auto& [name, id] : request_.input_ids) {
+      if (std::ranges::count(request_.inputs.names, name) == 0)
+        all.push_back(co_await find_same_dataset(context_, name, id, std::ranges::max(timesteps_)));
+    }
+    std::vector<const Dataset*> descriptions;
+    descriptions.reserve(all.size());
+    for (const DatasetPtr& dataset : all) descriptions.push_back(&dataset->description);
+    require_combinable(descriptions, timesteps_);
+  }
+
+  // A field such as "x" is a coordinate, if there is no such dataset and another gives the grid.
+  Async<> settle_lone_words() {
+    const std::vector<std::string> names = request_.inputs.names;
+    if (std::ranges::all_of(names, is_built_in)) co_return;
+    for (const std::string& name : names) {
+      if (!is_built_in(name) || request_.input_ids.contains(name)) continue;
+      try {
+        co_await context_.find_dataset(name);
+      } catch (const Fault& fault) {
+        if (fault.kind != FaultKind::not_found) throw;
+        request_.read_as_built_in(name);
+      }
+    }
+  }
+
+  // A dataset on another grid cannot have been meant.
+  void require_unmistakable_words() const {
+    const auto& known = context_.catalog.directory().datasets;
+    for (const std::string& word : request_.inputs.built_in) {
+      const auto found = known.find(word);
+      if (found == known.end() || found->second->description.geometry.shape != geometry().shape) continue;
+      throw Fault(FaultKind::bad_input, "bad_request",
+                  fmt::format("write `{0}` for that dataset, or {0}() for the {1}", word,
+                              word == "pi" ? "number" : "coordinate"));
+    }
+  }
+
+  // Of the passes since the last call.
+  void require_sound_rounding(const wire::Reduction& reduction, const std::vector<std::string>& fields,
+                              const Totals* totals) {
+    const auto magnitudes = std::exchange(magnitudes_, {});
+    for (int field = 0; field < std::ssize(fields); ++field)
+      require_harmless_underflow(fields[field], magnitudes[field], reduction, field, totals);
+  }
+
+  // Over all the timesteps, so that they share their edges. A block that is missing now stays left out, since its
+  // voxels may lie beyond them.
   Async<std::array<double, 2>> extremes_of(const ReductionRequest::Bins& bins, wire::Reduction reduction) {
     std::vector<std::string> fields = request_.fields;
     std::swap(fields[0], fields[bins.axis.field()]);
@@ -143,7 +199,11 @@ class Reducer {
     reduction.mutable_found()->set_high(-HUGE_VALF);
     for (const uint32_t timestep : timesteps_) {
       std::vector<BlockId> missing;
-      co_await pass<Totals>(reduction, fields, timestep, missing);
+      const Totals totals = co_await pass<Totals>(reduction, fields, timestep, missing);
+      // Tiles that hold no new extreme are skipped, so the other fields' magnitudes are not whole.
+      require_harmless_underflow(fields[0], std::exchange(magnitudes_, {})[0], reduction, 0, &totals);
+      std::ranges::sort(missing);
+      if (!missing.empty()) request_.left_out[timestep] = std::move(missing);
     }
     co_return std::array<double, 2>{reduction.found().low(), reduction.found().high()};
   }
@@ -167,16 +227,21 @@ class Reducer {
     FanOut job{datasets_, timestep, reduction, {}, request_.allows_missing ? kPatienceIfAllowed : kPatience};
     const auto begin = [&] {
       job.blocks = blocks_to_reduce(reduction);
+      if (const auto found = request_.left_out.find(timestep); found != request_.left_out.end()) {
+        std::ranges::set_intersection(job.blocks, found->second, std::back_inserter(missing));
+        std::erase_if(job.blocks, [&](BlockId block) { return std::ranges::binary_search(found->second, block); });
+      }
       return Sums(reduction);
     };
     const size_t size = reduction.has_columns() ? SIZE_MAX : bin_count(reduction) + geometry().block_count();
     Sums totals = co_await off_loop_if_large(size, begin);
     job.room = hooks_.room;
     job.take = [&](Parcel<wire::Reduced> answer) -> Async<> {
-      for (int n = 0; n < std::min<int>(answer.message.largest_size(), fields.size()); ++n) {
-        double& largest = largest_[fields[n]];
-        largest = std::max(largest, answer.message.largest(n));
-        if (largest > 1) require_float_range(fields[n], largest);
+      const wire::Reduced& reply = answer.message;
+      for (int n = 0; n < std::min<int>(reply.largest_size(), fields.size()); ++n) {
+        require_no_overflow(fields[n], reply.largest(n));
+        if (reply.largest(n) > 0)
+          magnitudes_[n].include({n < reply.smallest_size() ? reply.smallest(n) : reply.largest(n), reply.largest(n)});
       }
       const Attachment& packed = answer.attachment;
       const auto add = [&] { totals.add_packed(packed.bytes()); };
@@ -211,16 +276,19 @@ class Reducer {
                  {"length_units", dataset.length_units},
                  {"time_units", dataset.time_units}});
     for (const std::string& field : request_.fields) json["units"][field] = "";
-    for (const DatasetPtr& field : datasets_) json["units"][field->description.name] = field->description.units;
+    for (const DatasetPtr& input : datasets_) {
+      json["units"][input->description.name] = input->description.units;
+      json["input_ids"][input->description.name] = id_text(input->id);
+    }
     return dump(json) + '\n';
   }
 
   Context& context_;
-  const ReductionRequest& request_;
+  ReductionRequest request_;
   const ReductionHooks& hooks_;
   std::vector<DatasetPtr> datasets_;
   std::vector<uint32_t> timesteps_;
-  std::map<std::string, double> largest_;  // By expression, in this timestep.
+  std::array<Magnitudes, kMaxReducedFields> magnitudes_;  // By field, in this timestep.
   size_t passes_ = 1;
   double passes_done_ = 0;
 };

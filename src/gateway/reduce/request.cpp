@@ -9,11 +9,14 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/dataset_json.h"
 #include "common/reduction/columns.h"
+#include "common/reduction/float_range.h"
 
 namespace dlvr {
 namespace {
 
 Fault bad_request(const std::string& message) { return {FaultKind::bad_input, "bad_request", message}; }
+
+Fault no_input() { return bad_request("dataset: must read a dataset, unless the weight, where or bins do"); }
 
 bool flag(const JsonField& object, std::string_view key) {
   const auto field = object.find(key);
@@ -79,13 +82,12 @@ std::vector<uint32_t> timesteps_of(const JsonField& field) {
 
 ReductionRequest::ReductionRequest(const Json& json) {
   const JsonField request(json);
-  request.allow_only({"kind", "dataset", "dataset_id", "timestep", "timesteps",     "level",    "weight",
-                      "bins", "box",     "sphere",     "where",    "allow_missing", "progress", "axis",
-                      "of",   "up",      "centre",     "width",    "pixels",        "depth",    "binary"});
+  request.allow_only({"kind",   "dataset", "dataset_id", "timestep",      "timesteps", "level",     "weight",  "bins",
+                      "box",    "sphere",  "where",      "allow_missing", "progress",  "axis",      "of",      "up",
+                      "centre", "width",   "pixels",     "depth",         "binary",    "input_ids", "left_out"});
   kind = static_cast<Kind>(request["kind"].one_of({"statistics", "profile", "histogram", "projection", "slice"}));
   reduction.set_kind(kind == Kind::histogram ? wire::Reduction::COUNTS : wire::Reduction::MOMENTS);
   field_named(request["dataset"]);
-  if (const auto id = request.find("dataset_id")) dataset_id = dataset_id_from_json(*id);
   if (const auto timestep = request.find("timestep"))
     timesteps = {static_cast<uint32_t>(timestep->integer(0, kMaxTimesteps))};
   if (const auto series = request.find("timesteps")) {
@@ -104,15 +106,49 @@ ReductionRequest::ReductionRequest(const Json& json) {
 
   const auto stated = request.find("bins");
   read_columns(request);
-  if (kind == Kind::statistics || reduction.has_columns()) {
-    if (stated) stated->refuse("are for a profile or a histogram");
-    return;
+  if (kind == Kind::profile || kind == Kind::histogram) {
+    const Json one_axis = Json::array({Json::object()});
+    int64_t all = 1;
+    for (const JsonField& entry : stated.value_or(JsonField(one_axis)).items(1, kMaxBinAxes))
+      all *= bins.emplace_back(read_bins(entry)).count;
+    if (all > kMaxBins) throw bad_request(fmt::format("bins: there may be {} in all, not {}", kMaxBins, all));
+  } else if (stated) {
+    stated->refuse("are for a profile or a histogram");
   }
-  const Json one_axis = Json::array({Json::object()});
-  int64_t all = 1;
-  for (const JsonField& entry : stated.value_or(JsonField(one_axis)).items(1, kMaxBinAxes))
-    all *= bins.emplace_back(read_bins(entry)).count;
-  if (all > kMaxBins) throw bad_request(fmt::format("bins: there may be {} in all, not {}", kMaxBins, all));
+
+  if (inputs.names.empty()) throw no_input();
+  if (const auto id = request.find("dataset_id")) input_ids[inputs.names[0]] = dataset_id_from_json(*id);
+  if (const auto ids = request.find("input_ids")) read_input_ids(*ids);
+  if (const auto entries = request.find("left_out")) read_left_out(*entries);
+}
+
+void ReductionRequest::read_as_built_in(const std::string& name) {
+  inputs = {.no_datasets = inputs.no_datasets};
+  inputs.no_datasets.insert(name);
+  reduction.clear_formulas();
+  for (const Json& field : Json(fields)) *reduction.add_formulas() = parse_formula(JsonField(field), inputs);
+  if (inputs.names.empty()) throw no_input();
+}
+
+void ReductionRequest::read_input_ids(const JsonField& ids) {
+  if (!ids.json().is_object() || ids.json().size() > kMaxInputs + 1)
+    ids.refuse(fmt::format("must give up to {} ids by the datasets' names", kMaxInputs + 1));
+  for (const auto& [name, id] : ids.json().items()) {
+    validate_name(name);
+    const DatasetId pinned = dataset_id_from_json(ids[name]);
+    if (input_ids.try_emplace(name, pinned).first->second != pinned) ids[name].refuse("contradicts dataset_id");
+  }
+}
+
+void ReductionRequest::read_left_out(const JsonField& entries) {
+  if (!allows_missing) entries.refuse("needs allow_missing");
+  for (const JsonField& entry : entries.items(0, kMaxTimesteps)) {
+    const std::vector<JsonField> pair = entry.items(2, 2);
+    std::vector<BlockId> blocks;
+    for (const JsonField& block : pair[1].items()) blocks.push_back(block.integer(0, INT32_MAX));
+    std::ranges::sort(blocks);
+    if (!left_out.emplace(pair[0].integer(0, kMaxTimesteps), std::move(blocks)).second) pair[0].refuse("comes twice");
+  }
 }
 
 uint32_t ReductionRequest::field_named(const JsonField& name) {
@@ -121,7 +157,6 @@ uint32_t ReductionRequest::field_named(const JsonField& name) {
   if (fields.size() == kMaxReducedFields)
     name.refuse(fmt::format("is one too many: a reduction may have {} datasets or expressions", kMaxReducedFields));
   *reduction.add_formulas() = parse_formula(name, inputs);
-  if (inputs.names.empty()) name.refuse("must read a dataset");
   fields.push_back(name.text());
   wire::ValueRange& range = *reduction.add_ranges();
   range.set_low(-FLT_MAX);
@@ -157,6 +192,8 @@ void ReductionRequest::read_where(const JsonField& where) {
     if (min && max && min->number() > max->number()) max->refuse("must not be below min");
     const int field = name ? static_cast<int>(field_named(*name)) : 0;
     wire::ValueRange& range = *reduction.mutable_ranges(field);
+    if (!bare_input(reduction.formulas(field)))
+      require_no_overflow(fields[field], std::max(min ? min->number() : 0, max ? -max->number() : 0));
     if (min) range.set_low(std::max(range.low(), float_at_least(min->number())));
     if (max) range.set_high(std::min(range.high(), float_at_most(max->number())));
   }
@@ -188,12 +225,16 @@ ReductionRequest::Bins ReductionRequest::read_bins(const JsonField& entry) {
     read.range = {read.is_log ? ends[0].positive() : ends[0].number(), ends[1].number()};
     if (ends[0].number() >= ends[1].number()) range->refuse("must rise");
   }
+  if (axis.by() == wire::BinAxis::VALUE && !bare_input(reduction.formulas(static_cast<int>(axis.field())))) {
+    // Holders would not even look at a voxel for bins that lie beyond all floats.
+    const auto [low, high] = axis.edges().empty() ? read.range.value_or(std::array{0.0, 0.0})
+                                                  : std::array{axis.edges(0), *axis.edges().rbegin()};
+    require_no_overflow(fields[axis.field()], std::max(low, -high));
+  }
   return read;
 }
 
-wire::Reduction placed(const ReductionRequest& request, std::span<const Dataset* const> datasets) {
-  const Geometry& geometry = datasets[0]->geometry;
-  for (const Dataset* other : datasets) require_same_grid(*datasets[0], *other);
+wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry) {
   wire::Reduction reduction = request.reduction;
   *reduction.mutable_geometry() = to_wire(geometry);
   const auto level = static_cast<Level>(reduction.level());

@@ -1,6 +1,8 @@
 // A reduction as a user asks for it. docs/reductions.md describes the keys.
 #pragma once
 
+#include <map>
+
 #include "common/protocol/dataset.h"
 #include "common/protocol/json.h"
 #include "common/reduction/reduction.h"
@@ -23,11 +25,16 @@ struct ReductionRequest {
   // Throws a bad_input Fault that names the key.
   explicit ReductionRequest(const Json& json);
 
+  // For an input that is named x, y, z or pi, when no dataset is.
+  void read_as_built_in(const std::string& name);
+
   Kind kind = Kind::statistics;
   std::vector<std::string> fields;  // Each is a dataset's name, or an expression.
   FormulaInputs inputs;
-  std::optional<DatasetId> dataset_id;
-  std::vector<uint32_t> timesteps;  // If none, all that are ready, or the first.
+  // No other datasets of these names will do. One that is not read must still be fit to combine with those that are.
+  std::map<std::string, DatasetId> input_ids;
+  std::map<uint32_t, std::vector<BlockId>> left_out;  // By timestep, and rising. They count as missing.
+  std::vector<uint32_t> timesteps;                    // If none, all that are ready, or the first.
   bool is_series = false, allows_missing = false, wants_progress = false, wants_binary = false;
   std::optional<Box> box;
   std::optional<PlaneRequest> plane;
@@ -36,6 +43,8 @@ struct ReductionRequest {
 
  private:
   uint32_t field_named(const JsonField& name);
+  void read_input_ids(const JsonField& ids);
+  void read_left_out(const JsonField& entries);
   void read_columns(const JsonField& request);
   void read_where(const JsonField& where);
   Bins read_bins(const JsonField& entry);
@@ -44,8 +53,8 @@ struct ReductionRequest {
 // Empty for "all".
 std::vector<uint32_t> timesteps_of(const JsonField& field);
 
-// Fills in the geometry and the box. Throws a bad_input Fault if the datasets' grids differ, or no voxel is in the box.
-wire::Reduction placed(const ReductionRequest& request, std::span<const Dataset* const> datasets);
+// Fills in the geometry and the box. Throws a bad_input Fault if no voxel is in the box.
+wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry);
 
 // Sets the edges. `values` is the lowest and the highest that count, for an axis by value without a range.
 wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction& reduction,

@@ -51,6 +51,7 @@ ReductionPlan::ReductionPlan(const wire::Reduction& reduction)
   for (const wire::ValueRange& range : reduction.ranges()) ranges.push_back({range.low(), range.high()});
   for (int field = 0; field < reduction.ranges_size(); ++field) {
     if (reduction.formulas().empty()) formulas.push_back(bare_formula(field));
+    with_tiny_threshold.push_back(has_tiny_threshold(reduction, field));
     is_plain &= bare_input(formulas[field]) == field;
   }
   if (reduction.has_columns()) columns.emplace(reduction);
@@ -70,6 +71,7 @@ struct BlockReducer::Scratch {
   std::array<TileArray<float>, kMaxReducedFields> fields;
   TileArray<int32_t> slots, bins;
   std::array<TileArray<float>, kMaxInputs> inputs;
+  std::array<std::array<double, kMaxTileSide * kMaxTileSide * kMaxTileSide + kLongestRun>, kMaxReducedFields> unrounded;
 };
 
 BlockReducer::BlockReducer(const ReductionPlan& plan)
@@ -150,14 +152,14 @@ void BlockReducer::derive_fields(const IndexBox& tile) {
     if (const std::optional<int> input = bare_input(plan_.formulas[field])) {
       std::copy_n(inputs[*input], tile.count(), values);
     } else {
-      const double largest = evaluate(plan_.formulas[field], plan_.geometry, {plan_.box.level, tile}, inputs, values);
-      largest_[field] = std::max(largest_[field], largest);
+      evaluate(plan_.formulas[field], plan_.geometry, {plan_.box.level, tile}, inputs, values,
+               scratch_->unrounded[field].data());
     }
   }
 }
 
 void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const Slots& slots) {
-  auto& [fields, voxel_slots, voxel_bins, inputs] = *scratch_;
+  auto& [fields, voxel_slots, voxel_bins, inputs, unrounded] = *scratch_;
   float* const values = fields[0].data();
   const auto voxels = static_cast<int>(tile.count()), count = (voxels + kSumLanes - 1) / kSumLanes * kSumLanes;
   leave_out_around(part, tile, values);
@@ -188,6 +190,8 @@ void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const
     refine_bins(voxel_slots.data(), bins, count, voxel_bins.data(), values);
   }
 
+  if (!plan_.is_plain) note_magnitudes(tile, part, count);
+
   const TileSummands summands{values, plan_.weight ? fields[*plan_.weight].data() : nullptr, count, plan_.with_moments};
   if (patch_) return patch_->add(tile, part, values, summands.weights);
   if (rows * length > kFewBins) {
@@ -203,15 +207,25 @@ void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const
   }
 }
 
+void BlockReducer::note_magnitudes(const IndexBox& tile, const IndexBox& part, int count) {
+  for (size_t field = 0; field < plan_.formulas.size(); ++field) {
+    if (bare_input(plan_.formulas[field])) continue;
+    float* mask = scratch_->fields[0].data();
+    if (plan_.with_tiny_threshold[field]) {
+      mask = scratch_->inputs[0].data();  // Which is no longer needed.
+      std::fill_n(mask, count, 0);
+      leave_out_around(part, tile, mask);
+    }
+    magnitudes_[field].include(magnitudes_of(scratch_->unrounded[field].data(), mask, count));
+  }
+}
+
 void BlockReducer::add(size_t bin, const BinSums& sums) {
   const size_t cell = bin * cells_per_bin_;
   if (counts_[cell] == 0) used_cells_[used_count_++] = cell;
   counts_[cell] += sums.count;
-  if (plan_.weight) weights_[cell] += sums.weights;
-  if (!plan_.with_moments) return;
-  Moments& moments = moments_[cell];
-  moments = {moments.values + sums.values, moments.squares + sums.squares, std::min(moments.low, sums.low),
-             std::max(moments.high, sums.high)};
+  if (plan_.weight) weights_[cell].add(sums.weights);
+  if (plan_.with_moments) moments_[cell].add(sums.values, sums.squares, sums.low, sums.high);
 }
 
 template <bool kWeighted, bool kMoments>
@@ -221,7 +235,7 @@ void BlockReducer::scatter(const TileSummands& tile) {
   int32_t* const cells = scratch_->bins.data();
   find_cells(tile, static_cast<int>(cells_per_bin_), static_cast<int32_t>(plan_.bins), cells);
   uint32_t* const counts = counts_.data();
-  double* const weights = weights_.data();
+  CompensatedSum* const weights = weights_.data();
   Moments* const all_moments = moments_.data();
   uint32_t* used = used_cells_.data() + used_count_;
   for (int start = 0; start < tile.count; start += kAtOnce) {
@@ -235,12 +249,8 @@ void BlockReducer::scatter(const TileSummands& tile) {
         *used++ = cell;
       const float value = tile.values[start + n];
       const double weight = kWeighted ? tile.weights[start + n] : 1;
-      if constexpr (kWeighted) weights[cell] += weight;
-      if constexpr (kMoments) {
-        Moments& moments = all_moments[cell];
-        moments = {moments.values + weight * value, moments.squares + weight * value * value,
-                   std::min(moments.low, value), std::max(moments.high, value)};
-      }
+      if constexpr (kWeighted) weights[cell].add(weight);
+      if constexpr (kMoments) all_moments[cell].add(weight * value, weight * value * value, value, value);
     }
   }
   used_count_ = used - used_cells_.data();
@@ -264,11 +274,11 @@ void BlockReducer::move_into(Totals& totals) {
     BinSums sums;
     for (size_t cell = bin * cells_per_bin_; cell < (bin + 1) * cells_per_bin_; ++cell) {
       sums.count += std::exchange(counts_[cell], 0);
-      if (plan_.weight) sums.weights += std::exchange(weights_[cell], 0);
+      if (plan_.weight) sums.weights += std::exchange(weights_[cell], {}).sum;
       if (!plan_.with_moments) continue;
       const Moments moments = std::exchange(moments_[cell], {});
-      sums.values += moments.values;
-      sums.squares += moments.squares;
+      sums.values += moments.values.sum;
+      sums.squares += moments.squares.sum;
       sums.low = std::min(sums.low, moments.low);
       sums.high = std::max(sums.high, moments.high);
     }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <variant>
 
+#include "common/reduction/float_range.h"
 #include "common/tiles/tile_set.h"
 #include "holder/reducing/column_patch.h"
 #include "holder/reducing/tile_kernels.h"
@@ -20,8 +21,9 @@ struct ReductionPlan {
 
   Geometry geometry;
   LevelBox box;
-  std::vector<TileRange> ranges;        // By field.
-  std::vector<wire::Formula> formulas;  // Likewise.
+  std::vector<TileRange> ranges;          // By field.
+  std::vector<wire::Formula> formulas;    // Likewise.
+  std::vector<bool> with_tiny_threshold;  // Likewise.
   size_t inputs;
   bool is_plain = true;  // Each field is the input of its number.
   std::optional<size_t> weight;
@@ -45,15 +47,32 @@ class BlockReducer {
   void reduce(BlockId block, std::span<const TileSet> inputs, const std::vector<bool>& chosen,
               const std::function<void()>& pace);
   // See wire::Reduced.
-  std::span<const double> largest() const { return std::span(largest_).first(plan_.ranges.size()); }
+  const Magnitudes& magnitudes(int field) const { return magnitudes_[field]; }
   // Call one of these after each block: the second for a projection.
   void move_into(Totals& totals);
   void append_to(std::string& packed) const { patch_->append_to(packed); }
 
  private:
   struct Scratch;
+  // Kahan's. Millions of like terms all round one way, and a deviation is the root of a small difference of such sums.
+  struct CompensatedSum {
+    void add(double term) {
+      const double corrected = term - excess, next = sum + corrected;
+      excess = (next - sum) - corrected;
+      sum = next;
+    }
+
+    double sum = 0, excess = 0;
+  };
   struct Moments {
-    double values = 0, squares = 0;
+    void add(double more_values, double more_squares, float least, float most) {
+      values.add(more_values);
+      squares.add(more_squares);
+      low = std::min(low, least);
+      high = std::max(high, most);
+    }
+
+    CompensatedSum values, squares;
     float low = HUGE_VALF, high = -HUGE_VALF;
   };
   using Slots = std::array<SlotRange, kMaxBinAxes + 1>;
@@ -61,6 +80,7 @@ class BlockReducer {
   std::optional<Slots> slots_of(const IndexBox& part, std::span<const TileSet> inputs, size_t tile) const;
   void derive_fields(const IndexBox& tile);
   void reduce_tile(const IndexBox& tile, const IndexBox& part, const Slots& slots);
+  void note_magnitudes(const IndexBox& tile, const IndexBox& part, int count);
   void add(size_t bin, const BinSums& sums);
   template <bool kWeighted, bool kMoments>
   void scatter(const TileSummands& tile);
@@ -71,11 +91,11 @@ class BlockReducer {
   // Neighbours mostly share a bin. They take turns among its cells, so that one addition need not wait for the last.
   const size_t cells_per_bin_;
   std::vector<uint32_t> counts_;  // These three run by cell. A bin after the last takes the voxels that are left out.
-  std::vector<double> weights_;
+  std::vector<CompensatedSum> weights_;
   std::vector<Moments> moments_;
   std::vector<uint32_t> used_cells_;
   size_t used_count_ = 0;
-  std::array<double, kMaxReducedFields> largest_{};
+  std::array<Magnitudes, kMaxReducedFields> magnitudes_;
   Extreme lowest_, highest_;
   std::optional<ColumnPatch> patch_;
 };

@@ -76,6 +76,40 @@ TEST(Evaluator, AgreesWithTheCLibraryAndHasTheSameBitsOnEveryTarget) {
   }
 }
 
+TEST(Evaluator, RoundsLogarithmsAndPowersOnce) {
+  const std::vector<float> first = some_floats(3), second = some_floats(4);
+  const Geometry geometry{{static_cast<int32_t>(first.size()), 1, 1}, 16};
+  using Long = long double;
+  const std::map<std::string, Long (*)(Long, Long)> cases{
+      {"log(a)", [](Long a, Long) { return std::log(a); }},
+      {"log10(a * b)", [](Long a, Long b) { return std::log10(a * b); }},
+      {"exp(64 * a)", [](Long a, Long) { return std::exp(64 * a); }},
+      {"10**b", [](Long, Long b) { return std::pow(10.0L, b); }},
+      {"a**b", [](Long a, Long b) { return std::pow(a, b); }},
+      {"(a / 0)**b", [](Long a, Long b) { return std::pow(a * HUGE_VALL, b); }},
+      {"a**(b / 0)", [](Long a, Long b) { return std::pow(a, b * HUGE_VALL); }}};
+  for (const auto& [text, function] : cases) {
+    std::vector<float> values(first.size());
+    std::vector<std::vector<double>> by_target;
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      evaluate(parsed(text), geometry, {0, {{}, geometry.shape}}, std::array{first.data(), second.data()},
+               values.data(), by_target.emplace_back(first.size() + kLongestRun).data());
+      hwy::SetSupportedTargetsForTest(0);
+    }
+    for (size_t n = 0; n < first.size(); ++n) {
+      if (!std::isfinite(first[n]) || !std::isfinite(second[n])) continue;
+      const Long exact = function(first[n], second[n]);
+      const double found = by_target[0][n], nearest = static_cast<double>(exact);
+      const auto is_found = [&](double other) { return found == other || (std::isnan(found) && std::isnan(other)); };
+      const Long gap = std::abs(Long{found} - std::nextafter(found, nearest));
+      ASSERT_TRUE(is_found(nearest) || std::abs(found - exact) < (std::isnormal(nearest) ? 0.56 : 1) * gap)
+          << text << " of " << first[n] << ", " << second[n] << " is " << found << ", off by " << (found - exact) / gap;
+      for (const std::vector<double>& others : by_target) ASSERT_TRUE(is_found(others[n])) << text;
+    }
+  }
+}
+
 TEST(Formula, RefusalsSayWhereAndWhy) {
   const std::map<std::string, std::string> cases{{"", "character 1: expected a dataset"},
                                                  {"a + ", "character 5: expected a dataset"},

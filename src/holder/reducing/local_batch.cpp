@@ -38,7 +38,10 @@ LocalBatch::LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buff
       block_bytes_(level_bytes(plan_)),
       blocks_per_piece_(std::clamp<size_t>(kPieceBytes / block_bytes_ / plan_.inputs, 1, kMostBlocksPerPiece)) {
   require_wire(std::cmp_equal(order_.fields_size(), plan_.inputs), "list of fields");
-  if (!plan_.is_plain) reply_.mutable_largest()->Resize(order_.reduction().ranges_size(), 0);
+  if (!plan_.is_plain) {
+    reply_.mutable_largest()->Resize(order_.reduction().ranges_size(), 0);
+    reply_.mutable_smallest()->Resize(order_.reduction().ranges_size(), HUGE_VAL);
+  }
   for (const wire::FieldBlocks& field : order_.fields()) {
     require_wire(std::ranges::equal(field.blocks().blocks(), order_.fields(0).blocks().blocks()), "list of blocks");
     for (const wire::SourcedBlocks& set : field.elsewhere()) {
@@ -162,8 +165,10 @@ void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer
     if (!totals_) totals_.emplace(order_.reduction());
     reducer.move_into(*totals_);
   }
-  for (int field = 0; field < reply_.largest_size(); ++field)
-    reply_.set_largest(field, std::max(reply_.largest(field), reducer.largest()[field]));
+  for (int field = 0; field < reply_.largest_size(); ++field) {
+    reply_.set_largest(field, std::max(reply_.largest(field), reducer.magnitudes(field).largest));
+    reply_.set_smallest(field, std::min(reply_.smallest(field), reducer.magnitudes(field).smallest));
+  }
   reply_.add_done(block);
 }
 

@@ -7,13 +7,36 @@
 namespace dlvr {
 namespace {
 
+constexpr Duration kNoLimit = std::chrono::hours(24 * 365);
+constexpr int kMostRoundsWithoutResult = 4;
+
+// Of the lines that have come.
+struct Heard {
+  size_t lines = 0, results = 0;
+};
+
+// A long call may outlast every gateway, as they are restarted in turn. So all are tried again if one has worked on it.
+HttpAnswer call_in_rounds(Client& client, const HttpCall& call, const Heard& heard) {
+  client.learn_gateways();
+  for (int rounds = 1;; ++rounds) {
+    const Heard before = heard;
+    try {
+      return client.call(call, kNoLimit);
+    } catch (const Fault& fault) {
+      if (heard.results > before.results) rounds = 0;
+      if (fault.kind != FaultKind::unavailable || heard.lines == before.lines || rounds == kMostRoundsWithoutResult)
+        throw;
+    }
+  }
+}
+
 // `take` gets the other lines until it says that the answer is whole. It may change the request, for the next gateway.
 void call_with_progress(Client& client, const std::string& path, Json& request,
                         const std::function<bool(const Json&)>& take, const std::function<void(double)>& progress) {
-  constexpr Duration kNoLimit = std::chrono::hours(24 * 365);
   request["progress"] = true;
   std::optional<HttpAnswer> refusal;
   bool is_whole = false;
+  Heard heard;
   Json announced;  // A line whose bytes come next.
   const auto on_line = [&](std::string_view text) -> size_t {
     Json line = std::exchange(announced, {});
@@ -23,6 +46,8 @@ void call_with_progress(Client& client, const std::string& path, Json& request,
       announced = line;
       return line["bytes"];
     }
+    ++heard.lines;
+    if (line.at("status") == "ok") ++heard.results;
     if (line.at("status") == "running") {
       progress(line.at("done"));
     } else if (line.at("status") == "refused") {
@@ -37,7 +62,7 @@ void call_with_progress(Client& client, const std::string& path, Json& request,
     return dump(request);
   };
   const HttpCall call{.method = "POST", .path = path, .late_body = begin, .on_line = on_line};
-  const std::string last = body_or_throw(client.call(call, kNoLimit));
+  const std::string last = body_or_throw(call_in_rounds(client, call, heard));
   if (!last.empty()) on_line(last);
   if (refusal) body_or_throw(*refusal);
   if (!is_whole) throw Fault(FaultKind::unavailable, "no_answer", "the gateway's answer broke off");
@@ -54,7 +79,10 @@ void call_reduction(Client& client, Json request, const std::function<void(const
     Json left = line.value("timesteps", request.value("timesteps", Json::array({0})));
     left.erase(0);
     if (left.empty()) return true;
-    request.update({{"timesteps", left}, {"dataset_id", line.at("dataset_id")}, {"bins", line.value("bins", Json())}});
+    request["timesteps"] = left;
+    for (const char* key : {"input_ids", "bins", "left_out"}) {
+      if (line.contains(key)) request[key] = line[key];
+    }
     return false;
   };
   call_with_progress(client, "/v1/reductions", request, take_line, progress);

@@ -1,0 +1,44 @@
+#include "common/protocol/units.h"
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <fmt/format.h>
+
+#include <map>
+#include <regex>
+
+namespace dlvr {
+namespace {
+
+// Other units stay as they are.
+std::string symbol_of(const std::string& unit) {
+  static const std::map<std::string, std::string> symbols{
+      {"meter", "m"},        {"metre", "m"},        {"centimeter", "cm"}, {"centimetre", "cm"}, {"millimeter", "mm"},
+      {"millimetre", "mm"},  {"kilometer", "km"},   {"kilometre", "km"},  {"parsec", "pc"},     {"kiloparsec", "kpc"},
+      {"megaparsec", "Mpc"}, {"millisecond", "ms"}, {"second", "s"},      {"sec", "s"},         {"minute", "min"},
+      {"hour", "h"},         {"hr", "h"},           {"day", "d"},         {"year", "yr"},       {"au", "au"}};
+  std::string name = boost::to_lower_copy(unit);
+  if (name.ends_with('s')) name.pop_back();
+  const auto found = symbols.find(name);
+  return found == symbols.end() ? unit : found->second;
+}
+
+// One spelling for "hours since 2020-01-01" and "hour since 2020-1-1T00:00:00Z".
+std::string respelled(const std::string& unit) {
+  static const std::regex since(
+      R"(([a-z]*(?:second|minute|hour|day))s? since (\d{1,4})-(\d\d?)-(\d\d?))"
+      R"((?:[ T](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.0*)?)?)?)? ?(?:Z|UTC|\+00:?00)?( \(\w+\))?)",
+      std::regex::icase);
+  std::smatch parts;
+  if (!std::regex_match(unit, parts, since)) return symbol_of(unit);
+  const auto number = [&](int part) { return parts[part].matched ? std::stoi(parts[part]) : 0; };
+  return fmt::format("{}s since {}-{}-{} {}:{}:{}{}", boost::to_lower_copy(parts.str(1)), number(2), number(3),
+                     number(4), number(5), number(6), number(7), parts.str(8));
+}
+
+}  // namespace
+
+bool is_same_unit(const std::string& one, const std::string& other) {
+  return one == other || respelled(one) == respelled(other);
+}
+
+}  // namespace dlvr

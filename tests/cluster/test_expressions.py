@@ -1,0 +1,143 @@
+"""Seeded expressions against NumPy in double precision. A result is right, or else float32 truly cannot hold it."""
+
+import numpy as np
+import pytest
+
+import dlvr
+
+SHAPE = (20, 35, 45)
+TINY, HUGE = float(np.finfo("f4").tiny), float(np.finfo("f4").max)
+NUMBERS = ["0", "1", "2", "3", "0.5", "10", "1e4", "1e-20", "1e20", "pi"]
+# Sums come only of terms that are exact or positive, since a difference would magnify the last bit of a logarithm.
+FORMS = [
+    *("({} * {})", "({} / {})", "(abs({}) + abs({}))", "(-{})", "abs({})", "sqrt({})", "minimum({}, {})"),
+    *("maximum({}, {})", "({})**2", "({})**-3", "abs({})**(1/3)", "({})**whole", "where(mask, {}, {})"),
+    *("where(wide < 1e-10, {}, {})", "({} * (whole >= 2))", "({} * (x != y))"),
+]
+LEAVES = [
+    *("wide", "wind", "decades", "whole", "gappy", "mask", "x", "(y - z)", "(gappy - whole)", "log(wide)"),
+    *("log10(decades)", "(log10(decades) - 4)", "exp(gappy)", "exp(-4 * x)", "10**whole", "log(gappy)"),
+]
+EXACT = [
+    *(f"log10(decades) {relation} 4" for relation in ("<", "<=", "==", "!=", ">=", ">")),
+    *("10**log10(decades) == decades", "log10(10**whole) == whole", "log10(1 / decades) == -log10(decades)"),
+    *("2**whole * 2**-whole == 1", "(whole**2)**0.5 == abs(whole)", "3**abs(whole) >= 81", "10**whole <= 1e-3"),
+    *("exp(0 * whole) + log(mask) == 1", "(10**-24 == 1e-24) * mask", "1**sqrt(whole)", "(-2)**whole == -8"),
+]
+
+
+@pytest.fixture(scope="module")
+def client(start_module_cluster):
+    return dlvr.Client.local(start_module_cluster(holders=3).dir)
+
+
+class Run:
+    """Fields in blocks of one size."""
+
+    def __init__(self, client, block):
+        self.random = random = np.random.default_rng(block)
+        self.client, self.block = client, block
+        fields = {
+            "wide": 10 ** random.uniform(-37.9, 38, SHAPE),
+            "wind": 10 ** random.uniform(-24, -22.5, SHAPE),
+            "decades": 10.0 ** random.integers(0, 11, SHAPE),
+            "whole": random.integers(-6, 7, SHAPE),
+            "gappy": np.where(random.random(SHAPE) < 0.1, np.nan, random.normal(0, 9, SHAPE)),
+            "mask": random.random(SHAPE) < 0.5,
+        }
+        fields["wind"][:3, :3, :3] = 1e-15
+        self.fields = {name: values.astype("f4").astype(float) for name, values in fields.items()}
+        for name, values in self.fields.items():
+            client.upload(self.named(name), values, block=block)
+
+    def named(self, text):
+        for name in self.fields:
+            text = text.replace(name, f"{name}{self.block}")
+        return text
+
+    def values(self, text):
+        with np.errstate(all="ignore"):
+            values = eval(text, vars(np) | self.fields | dict(zip("zyx", np.indices(SHAPE) + 0.5, strict=True)))
+        values = values + 0 * sum(field for name, field in self.fields.items() if name in text)
+        return np.where(np.isfinite(values), values, np.nan)
+
+    def expression(self, depth):
+        if depth == 0:
+            return f"({self.random.choice(LEAVES)} * {self.random.choice(NUMBERS + ['1'] * 10)})"
+        return self.random.choice(FORMS).format(self.expression(depth - 1), self.expression(depth - 1))
+
+
+@pytest.fixture(scope="module", params=[16, 32, 64, 128, 256])
+def run(client, request):
+    return Run(client, request.param)
+
+
+def test_exact_powers_and_thresholds(run):
+    for text in EXACT:
+        found, values = run.client.statistics(run.named(text)), run.values(text)
+        assert (found.count, found.integral) == (np.isfinite(values).sum(), np.nansum(values)), text
+
+
+def test_random_expressions_with_weights_and_conditions(run):
+    answered = 0
+    for _ in range(150):
+        text = run.expression(run.random.integers(3))
+        weight = run.random.choice(["mask", "decades", "wind**2", "abs(gappy)", "1 + 0 * mask"])
+        condition, high = [("mask", 1), ("wind", 1e-20), ("wide", 1e5), ("abs(log10(wide))", 9)][run.random.integers(4)]
+        values, weights = run.values(text), run.values(weight)
+        counts = np.isfinite(values + weights) & (run.values(condition).astype("f4") <= high)
+        terms = np.where(counts, values.clip(-HUGE, HUGE) * weights, 0)
+        asked, kind = run.named(text), run.random.integers(3)
+        options = {"weight": run.named(weight), "where": {run.named(condition): (None, high)}}
+        sizes = [np.abs(each[counts & (each != 0)]) for each in (values, weights)]
+        try:
+            if kind == 0:
+                found, axes = run.client.statistics(asked, **options).integral, None
+            elif kind == 1:
+                found, axes = run.client.profile(asked, by="x", bins=SHAPE[2], **options).integral, (0, 1)
+            else:
+                found, axes = run.client.project(asked, **options).values, 0
+        except dlvr.Refused as refusal:
+            is_beyond = any(np.any((each < TINY) | (each > HUGE)) for each in sizes)
+            if refusal.reason != "out_of_range" or not is_beyond:
+                raise
+            continue
+        answered += 1
+        bound = 3e-7 * np.abs(terms).sum(axes)
+        if kind and sizes[0].size and sizes[0].max() / HUGE > sizes[0].min() / TINY:
+            bound += 1e-45 * np.where(counts, weights, 0).sum(axes)
+        assert np.all(np.abs(found - terms.sum(axes)) <= bound), (text, kind, options)
+    assert answered > 75
+
+
+def test_only_voxels_that_count_decide_whether_floats_will_do(run):
+    client, named = run.client, run.named
+    wind = {named("wind"): (None, 1e-20)}
+    for call in (
+        lambda: client.statistics(named("wind**2"), where=wind),
+        lambda: client.statistics(named("wind**2"), low=(3, 3, 3)),
+        lambda: client.statistics(named("decades"), weight=named("wind**2"), where=wind),
+        lambda: client.statistics(named("decades"), where={named("wind**2"): (1e-47, None)}),
+        lambda: client.statistics(named("decades"), where={named("wide**2"): (1e50, None)}),
+        lambda: client.histogram(named("wind**2"), scale="log"),
+        lambda: client.histogram(named("wind**2"), edges=[1e-50, 1e-47, 1]),
+        lambda: client.histogram(named("wide**2"), range=(1e40, 1e50)),
+        lambda: client.project(named("wind**2"), (0, 1, 9)),
+    ):
+        with pytest.raises(dlvr.Refused, match="multiply it by a constant"):
+            call()
+    wide = run.fields["wide"]
+    found = client.statistics(named("wide**2"), where={named("wide"): (None, 1e10)})
+    assert found.integral == pytest.approx(np.sum(wide[wide <= 1e10] ** 2))
+    assert client.profile(named("exp(-x**2) * mask"), by="x").mean[-1] == 0
+
+
+def test_a_nearly_uniform_block_of_256_has_nearly_no_deviation(client):
+    ambient = np.full((128, 256, 256), 1.6726e-24 * 1.3, "f4")
+    ambient[::64, ::64, ::8] = np.nextafter(ambient[0, 0, 0], np.float32(1))
+    client.upload("ambient", ambient, block=256)
+    client.upload("tracer", np.random.default_rng(0).integers(0, 12, ambient.shape, "u1"), beside="ambient")
+    for factor in 1, 1.3, 1.7:
+        for options in {"bins": 12}, {"bins": 2}, {"bins": 12, "weight": "ambient"}:
+            found = client.profile(f"{factor} * ambient", against="tracer", **options)
+            assert np.max(found.std / found.mean) < 1.5e-7
