@@ -2,14 +2,15 @@
 
 import { Axis } from "./axis.js";
 import { button, byId, canvas, freshPen, input, make } from "./dom.js";
-import { Refusal } from "./gateways.js";
 import { FLOAT32_DIGITS, clamp, formatCount, formatShare, formatValue, withUnit } from "./numbers.js";
 import { formatCoordinate } from "./plane.js";
-
-export const LONGEST_MS = 24 * 3600 * 1000;
+import { expression, reduce, selectionOf, unitOf } from "./reduction.js";
 
 /**
  * @typedef {object} Statistics
+ * @property {string} dataset
+ * @property {Record<string, string>} units
+ * @property {Record<string, string>} input_ids
  * @property {number} count
  * @property {number} min
  * @property {number} max
@@ -20,42 +21,6 @@ export const LONGEST_MS = 24 * 3600 * 1000;
  * @property {number[]} max_at
  */
 
-/**
- * Gives the result among an answer's lines, with the `parts` of its picture.
- * @param {Response} answer @param {(done: number) => void} onProgress
- */
-export async function resultOf(answer, onProgress) {
-  const parts = [];
-  const reader = /** @type {ReadableStream} */ (answer.body).pipeThrough(new TextDecoderStream()).getReader();
-  for (let text = ""; ;) {
-    const { value, done } = await reader.read();
-    if (done) throw new Error("the gateway's answer broke off");
-    const lines = (text + value).split("\n");
-    text = lines.pop() ?? "";
-    for (const line of lines.map((each) => JSON.parse(each))) {
-      if (line.status === "ok") return { ...line, parts };
-      if (line.status === "refused") throw new Refusal(line.http_status, line);
-      if (line.status === "part") parts.push(line);
-      else onProgress(line.done);
-    }
-  }
-}
-
-/** It takes the place of the dataset on show. */
-const expression = () => input("expression").value.trim();
-
-/** @param {Dataset} dataset The one on show. */
-export const measuredOf = (dataset) => (expression() ? { ...dataset, field: expression(), units: "" } : dataset);
-
-/** @param {View | undefined} view A slice ignores the clip box. */
-export const selectionOf = (view) =>
-  view && {
-    dataset: expression() || view.dataset,
-    dataset_id: expression() ? undefined : view.dataset_id,
-    timestep: view.timestep,
-    box: view.slice ? undefined : view.clip,
-  };
-
 export class Measure {
   #model;
   #gateways;
@@ -63,24 +28,39 @@ export class Measure {
   #selection = "";
   /** @type {AbortController | undefined} */
   #running;
-  /** @type {Histogram | undefined} */
+  /** @type {{edges: number[], counts: number[], axis: Axis} | undefined} */
   #histogram;
+  /**
+   * The ids of the datasets that the numbers were read from, once the list of datasets has had them.
+   * @type {string[]}
+   */
+  #inputs = [];
 
   /** @param {import("./model.js").Model} model @param {import("./gateways.js").Gateways} gateways */
   constructor(model, gateways) {
     this.#model = model;
     this.#gateways = gateways;
     button("measure").onclick = () => (this.#running ? this.#clear() : this.#measure());
-    model.addEventListener("change", () => this.#selection === JSON.stringify(selectionOf(model.view)) || this.#clear());
+    for (const type of ["change", "catalog"]) model.addEventListener(type, () => this.#isCurrent || this.#clear());
     input("expression").oninput = () => this.#clear();
     input("expression").onkeydown = ({ key }) => void (key === "Enter" && this.#measure());
-    model.addEventListener("axis", () => this.#draw());
+  }
+
+  get #selected() {
+    const { view, dataset } = this.#model;
+    return view && dataset ? JSON.stringify(selectionOf(view)) : "";
+  }
+
+  get #isCurrent() {
+    const listed = this.#model.datasets.map(({ id }) => id);
+    return this.#selection === this.#selected && this.#inputs.every((id) => listed.includes(id));
   }
 
   #clear() {
     this.#running?.abort();
     this.#running = this.#histogram = undefined;
-    this.#selection = JSON.stringify(selectionOf(this.#model.view));
+    this.#selection = this.#selected;
+    this.#inputs = [];
     button("measure").textContent = "Measure";
     byId("measured").replaceChildren();
     byId("measure-note").textContent = `Of every voxel in ${this.#scope}.`;
@@ -88,7 +68,7 @@ export class Measure {
   }
 
   get #scope() {
-    return selectionOf(this.#model.view)?.box ? "the clip box" : "this timestep";
+    return this.#model.view && selectionOf(this.#model.view).box ? "the clip box" : "this timestep";
   }
 
   async #measure() {
@@ -98,28 +78,25 @@ export class Measure {
     const { signal } = (this.#running = new AbortController());
     button("measure").textContent = "Cancel";
     /** @type {(request: object, doneBefore: number) => Promise<any>} */
-    const reduce = async (request, doneBefore) => {
-      const show = (/** @type {number} */ done) =>
-        (byId("measure-note").textContent = `Measuring: ${formatShare(doneBefore + done / 2)}`);
-      show(0);
-      const result = await this.#gateways.call("/v1/reductions", {
-        body: { ...request, ...selectionOf(view), progress: true },
-        read: (answer) => resultOf(answer, show),
-        patienceMs: LONGEST_MS,
-        cancel: signal,
+    const ask = (request, doneBefore) =>
+      reduce(this.#gateways, { ...selectionOf(view), ...request }, signal, (done) => {
+        byId("measure-note").textContent = `Measuring: ${formatShare(doneBefore + done / 2)}`;
       });
-      if (signal.aborted) throw signal.reason;
-      return result;
-    };
     try {
       /** @type {Statistics} */
-      const statistics = await reduce({ kind: "statistics" }, 0);
-      this.#list(statistics, measuredOf(dataset));
-      const edges = this.#model.axis?.edges.filter((edge, n, all) => n === 0 || edge > all[n - 1]);
+      const statistics = await ask({ kind: "statistics" }, 0);
+      const { input_ids } = statistics;
+      if (expression()) await this.#model.loadCatalog(); // It may read a dataset that is newer than the list.
+      if (signal.aborted) return;
+      this.#inputs = Object.values(input_ids);
+      this.#list(statistics, dataset);
+      const given = expression() ? undefined : this.#model.axis;
+      const edges = given?.edges.filter((edge, n, all) => n === 0 || edge > all[n - 1]);
       const scale = statistics.min > 0 && statistics.max > 100 * statistics.min ? "log" : "linear";
-      const { bins, count } = await reduce({ kind: "histogram", bins: [expression() ? { scale } : { edges }] }, 0.5);
-      this.#histogram = /** @type {Histogram} */ ({ scale, edges: bins[0].edges, counts: count });
-      const beyond = 1 - this.#histogram.counts.reduce((sum, each) => sum + each) / statistics.count;
+      const { bins, count } = await ask({ kind: "histogram", input_ids, bins: [edges ? { edges } : { scale }] }, 0.5);
+      const histogram = /** @type {Histogram} */ ({ scale, edges: bins[0].edges, counts: count });
+      this.#histogram = { ...histogram, axis: given ?? new Axis(histogram) };
+      const beyond = 1 - histogram.counts.reduce((sum, each) => sum + each) / statistics.count;
       const rest = beyond > 0 ? ` ${formatShare(beyond)} of them lie beyond the histogram.` : "";
       byId("measure-note").textContent = `Exact, of every voxel with data in ${this.#scope}.${rest}`;
       this.#draw();
@@ -132,8 +109,9 @@ export class Measure {
   }
 
   /** @param {Statistics} statistics @param {Dataset} dataset */
-  #list({ count, min, max, mean, std, integral, min_at, max_at }, dataset) {
-    const { units, length_units } = dataset;
+  #list(statistics, dataset) {
+    const { count, min, max, mean, std, integral, min_at, max_at } = statistics;
+    const [units, { length_units }] = [statistics.units[statistics.dataset], dataset];
     const value = (/** @type {number} */ number, unit = units) => withUnit(formatValue(number, FLOAT32_DIGITS), unit);
     const place = (/** @type {number[]} */ point) =>
       withUnit(point.map((_, axis) => formatCoordinate(dataset, point, axis)).join(", "), length_units);
@@ -142,7 +120,7 @@ export class Measure {
       rows.push(
         ["Mean", value(mean)],
         ["Std. dev.", value(std)],
-        ["Integral", value(integral, [units, length_units && `${length_units}³`].filter(Boolean).join(" × "))],
+        ["Integral", value(integral, unitOf(units, length_units && `${length_units}³`))],
         ["Lowest", `${value(min)} at ${place(min_at)}`],
         ["Highest", `${value(max)} at ${place(max_at)}`],
       );
@@ -152,12 +130,11 @@ export class Measure {
     );
   }
 
-  /** Along the transfer function's axis, unless it is of an expression. Heights are logarithms. */
+  /** Along the axis that it was counted for, whatever the range has become. Heights are logarithms. */
   #draw() {
-    const axis = expression() && this.#histogram ? new Axis(this.#histogram) : this.#model.axis;
     byId("measured-histogram").hidden = !this.#histogram;
-    if (!this.#histogram || !axis) return;
-    const { edges, counts } = this.#histogram;
+    if (!this.#histogram) return;
+    const { edges, counts, axis } = this.#histogram;
     const surface = canvas("measured-bars");
     const pen = Object.assign(freshPen(surface), { fillStyle: "#7d879c" });
     const tallest = Math.log1p(Math.max(...counts)) || 1;

@@ -2,8 +2,8 @@
 
 import { Axis } from "./axis.js";
 import { button, byId, canvas, penOf, select } from "./dom.js";
-import { LONGEST_MS, measuredOf, resultOf, selectionOf } from "./measure.js";
 import { FLOAT32_DIGITS, clamp, formatShare, formatValue, withUnit } from "./numbers.js";
+import { expression, reduce, selectionOf, unitOf } from "./reduction.js";
 
 const PIXELS = 768;
 const SHADES = 256;
@@ -27,7 +27,7 @@ function requestFor(view, { shape, spacing }, kind) {
   const level = clamp(Math.floor(Math.log2(width / PIXELS / Math.max(...spacing))), 0, COARSEST_LEVEL);
   const plane = { axis: at(above), up: at(above + Math.PI / 2), centre: focus, width, pixels: PIXELS };
   const what = kind === "slice" ? { kind } : { kind: "projection", of: kind };
-  return { ...selectionOf(view), ...what, ...plane, level, progress: true };
+  return { ...selectionOf(view), ...what, ...plane, level };
 }
 
 /** @param {Float64Array} values */
@@ -80,20 +80,15 @@ export function offerSightlines(model, gateways) {
     const showProgress = (/** @type {number} */ done) => say(`Working: ${formatShare(done)}`);
     dialog.onclose = () => dialog.open || controller.abort();
     byId("sighted-figure").hidden = true;
-    showProgress(0);
     dialog.showModal();
     try {
-      const read = (/** @type {Response} */ answer) => resultOf(answer, showProgress);
-      const options = { body, read, patienceMs: LONGEST_MS, cancel: controller.signal };
-      const { parts } = await gateways.call("/v1/reductions", options);
-      if (controller.signal.aborted) return;
-      const { name, field, units: own } = measuredOf(dataset);
-      const factors = kind === "integral" ? [own, dataset.length_units] : [own];
-      const units = factors.every(Boolean) ? factors.join(" × ") : "";
+      const { parts, units: all } = await reduce(gateways, body, controller.signal, showProgress);
+      const units = kind === "integral" ? unitOf(all[body.dataset], dataset.length_units) : all[body.dataset];
+      const name = expression() || dataset.field || dataset.name;
       const bytes = Uint8Array.from(atob(parts[0].values), (letter) => letter.charCodeAt(0));
       draw(new Float64Array(bytes.buffer), model.shades(view.transfer.colormap, SHADES), units);
       const facts = [
-        `${title} of ${field || name}${units && ` (${units})`}${body.box ? " in the clip box" : ""}`,
+        `${title} of ${name}${units && ` (${units})`}${body.box ? " in the clip box" : ""}`,
         `timestep ${view.timestep}`,
         `${withUnit(formatValue(body.width, 4), dataset.length_units)} across`,
         body.level > 0 && `from means of ${2 ** body.level}³ voxels`,
