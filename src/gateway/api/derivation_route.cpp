@@ -46,10 +46,15 @@ struct Derivation {
     if (timesteps.empty()) timesteps = ready.empty() ? std::vector<uint32_t>{0} : ready;
   }
 
-  // Leaves what an earlier call has not done, and gives what the dataset has to grow by.
+  // Sets aside what an earlier call has done, and gives what the dataset has to grow by.
   std::optional<AppendRequest> carry_on(const DatasetState& earlier) {
     const Dataset& before = earlier.description;
-    std::erase_if(timesteps, [&](uint32_t timestep) { return std::ranges::binary_search(earlier.ready, timestep); });
+    const auto is_ready = [&](uint32_t timestep) { return std::ranges::binary_search(earlier.ready, timestep); };
+    std::ranges::copy_if(timesteps, std::back_inserter(ready_before), is_ready);
+    std::erase_if(timesteps, is_ready);
+    // The first call has settled what its words mean.
+    inputs.hyphenated.clear();
+    inputs.built_in.clear();
     if (dataset.field.empty()) dataset.field = before.field;
     if (dataset.units.empty()) dataset.units = before.units;
     dataset.beside.clear();
@@ -67,7 +72,7 @@ struct Derivation {
   Dataset dataset;
   FormulaInputs inputs;
   wire::Formula formula;
-  std::vector<uint32_t> timesteps;
+  std::vector<uint32_t> timesteps, ready_before;
   bool wants_progress = false;
 };
 
@@ -86,6 +91,9 @@ Async<> rehearse(DataService& data, const Derivation& derivation, ReductionHooks
   if (derivation.timesteps.empty()) co_return;
   ReductionRequest statistics(Json{{"kind", "statistics"}, {"dataset", derivation.dataset.expression}});
   statistics.timesteps = derivation.timesteps;
+  statistics.inputs = derivation.inputs;
+  for (size_t n = 0; n < derivation.inputs.names.size(); ++n)
+    statistics.input_ids[derivation.inputs.names[n]] = derivation.dataset.inputs[n];
   hooks.tick = [tick = hooks.tick](double done) { return tick(kCheckingShare * done); };
   hooks.send = [](const std::string&) -> Async<> { co_return; };
   co_await data.reduce(statistics, hooks);
@@ -115,15 +123,26 @@ Async<Answer> post_derivation(Call& call) {
   co_await rehearse(data, derivation, hooks);
 
   call.require_wanted();
-  const DatasetState created = co_await data.create_dataset(derivation.dataset, call.permit);
-  BlockPath path{.dataset = call.names[0], .dataset_id = created.id};
-  call.permit.narrow({.dataset = created.id});
+  BlockPath path{.dataset = call.names[0]};
+  if (earlier) {
+    path.dataset_id = earlier->id;  // If that has been deleted since, the plan is void.
+  } else {
+    const DatasetState created = co_await data.create_dataset(derivation.dataset, call.permit);
+    path.dataset_id = created.id;
+  }
+  call.permit.narrow({.dataset = path.dataset_id});
   if (growth) co_await data.append(path.dataset, *growth, call.permit);
   for (size_t n = 0; n < derivation.timesteps.size(); ++n) {
     path.timestep = derivation.timesteps[n];
     const std::function tick = [&](double done) {
       return hooks.tick(std::lerp(kCheckingShare, 1.0, (n + done) / derivation.timesteps.size()));
     };
+    co_await data.derive(path, derivation.formula, call.permit, tick);
+  }
+  // These may have lost blocks. They come last, so that one which cannot be restored keeps no new one back.
+  for (const uint32_t timestep : derivation.ready_before) {
+    path.timestep = timestep;
+    const std::function tick = [&](double) { return hooks.tick(1); };
     co_await data.derive(path, derivation.formula, call.permit, tick);
   }
   const DatasetState saved = co_await data.dataset(path);

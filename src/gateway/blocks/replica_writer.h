@@ -22,6 +22,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
 
   // The holder has lost its copy since.
   void reject(HolderId holder);
+  // Makes spread() throw.
+  void give_up() { is_given_up_ = true; }
 
  private:
   struct Put {
@@ -47,6 +49,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   std::map<HolderId, Put> puts_;
   std::vector<Candidate> stored_;
   int retries_left_ = kCopies;
+  bool is_given_up_ = false;
   Signal changed_;
 };
 

@@ -1,11 +1,17 @@
 #include "gateway/reduce/deriving.h"
 
+#include <spdlog/spdlog.h>
+
+#include <stop_token>
+
+#include "common/base/secret.h"
 #include "common/net/parallel.h"
 #include "common/net/time_slice.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "common/protocol/derivation.pb.h"
 #include "common/volume/level_box.h"
+#include "gateway/blocks/bulk_threads.h"
 #include "gateway/blocks/replica_writer.h"
 #include "gateway/blocks/saving.h"
 #include "gateway/reduce/fan_out.h"
@@ -13,8 +19,8 @@
 namespace dlvr {
 namespace {
 
-constexpr size_t kFewestCubesAtOnce = 32, kMostCubesAtOnce = 1024;
-constexpr Duration kTick = std::chrono::milliseconds(100);
+constexpr size_t kFewestCubesAtOnce = 32, kMostCubesAtOnce = 1024, kHoldersAtOnce = 128;
+constexpr Duration kTick = std::chrono::milliseconds(100), kListingPatience = std::chrono::seconds(5);
 // A substitute must fetch all its inputs, partly from the holder that it relieves. So it is for one that is stuck, and
 // never for one that is busy: those would slow each other until every holder made every cube.
 constexpr Duration kPatience = std::chrono::seconds(30);
@@ -25,12 +31,25 @@ struct CubeOrder {
   size_t bytes = 0;
   wire::Derived made;  // Holders confirm the fingerprints before they are recorded, so any one's word will do.
   std::string problem;
+  std::set<HolderId> unfinished;
 };
+
+// On the order's own lane, so that it cannot overtake it.
+void call_off(Context& context, const CubeOrder& order) {
+  wire::StopDeriving message;
+  message.set_id(order.message.id());
+  for (const HolderId holder : order.unfinished) {
+    const FleetMember* member = context.node.fleet().find(holder);
+    if (member && member->connection) member->connection->send(message, Lane::bulk);
+  }
+}
 
 Async<uint64_t> derive_on(Roster& roster, std::shared_ptr<CubeOrder> order, HolderId holder) {
   try {
     const Duration patience = 4 * kPatience + transfer_time(order->bytes * order->message.inputs_size());
+    order->unfinished.insert(holder);
     const auto reply = co_await roster.call<wire::Derived>(holder, order->message, Lane::bulk, patience);
+    order->unfinished.erase(holder);
     order->made = reply.message;
     co_return reply.message.room_bytes();
   } catch (const Fault& fault) {
@@ -58,6 +77,39 @@ void describe(Context& context, const BlockTable& table, const IndexBox& blocks,
   }
 }
 
+// The saved blocks that no live holder lists. Repair sees to those that have a copy left.
+Async<std::set<BlockId>> blocks_without_copies(Context& context, BlockTable table) {
+  std::set<BlockId> lost;
+  const auto sort_by_holder = [&] {
+    std::map<HolderId, wire::ConfirmBlocks> by_holder;
+    for (BlockId block = 0; block < table.geometry().block_count(); ++block) {
+      if (!is_saved(table.replicas()[block])) continue;
+      lost.insert(lost.end(), block);
+      for (const HolderId holder : table.replicas()[block])
+        add_key(*by_holder[holder].mutable_blocks(), table.key_of(block));
+    }
+    return std::vector<std::pair<HolderId, wire::ConfirmBlocks>>(by_holder.begin(), by_holder.end());
+  };
+  auto questions = co_await run_on(bulk_threads(), sort_by_holder);
+  const std::function ask = [&](size_t n) -> Async<> {
+    const HolderId holder = questions[n].first;
+    wire::ConfirmBlocks& question = questions[n].second;
+    if (!context.node.fleet().is_live(holder)) co_return;
+    *question.mutable_geometry() = to_wire(table.geometry());
+    try {
+      const auto reply = co_await context.roster.call<wire::Lacking>(holder, question, Lane::control, kListingPatience);
+      const std::set<BlockId> lacking(reply.message.blocks().begin(), reply.message.blocks().end());
+      for (const BlockId block : question.blocks().blocks()) {
+        if (!lacking.contains(block)) lost.erase(block);
+      }
+    } catch (const Fault& fault) {
+      spdlog::debug("a holder did not say which blocks it has: {}", fault.what());
+    }
+  };
+  co_await for_each_index(questions.size(), kHoldersAtOnce, ask);
+  co_return lost;
+}
+
 class Deriver {
  public:
   Deriver(Context& context, Layouts& layouts, UploadTarget target, const wire::Formula& formula)
@@ -70,17 +122,26 @@ class Deriver {
 
   // One job tells of the progress, and each of the others makes one cube at a time.
   Async<> run(std::function<Async<>(double)> tick) {
+    co_await tick(0);
+    const BlockTable table = co_await context_.block_table(target_.dataset, target_.timestep);
+    lost_ = co_await blocks_without_copies(context_, table);
+    if (lost_.empty() && table.saved_count() == table.geometry().block_count()) co_return;
     const size_t jobs = 1 + std::clamp(context_.roster.members().size(), kFewestCubesAtOnce, kMostCubesAtOnce);
     const std::function job = [&](size_t number) -> Async<> {
       const std::shared_ptr<void> end_all(nullptr, [this](void*) {
         next_ = cubes_.count();
         ended_.notify_all();
       });
-      if (number > 0) co_return co_await make_cubes();
-      do {
-        co_await tick(1.0 * done_ / cubes_.count());
-        co_await ended_.wait(Clock::now() + kTick);
-      } while (next_ < cubes_.count() || under_way_ > 0);
+      try {
+        if (number > 0) co_return co_await make_cubes();
+        do {
+          co_await tick(1.0 * done_ / cubes_.count());
+          co_await ended_.wait(Clock::now() + kTick);
+        } while (next_ < cubes_.count() || under_way_ > 0);
+      } catch (...) {
+        failure_.request_stop();
+        throw;
+      }
     };
     co_await for_each_index(jobs, jobs, job);
   }
@@ -106,9 +167,12 @@ class Deriver {
     const auto writer =
         std::make_shared<ReplicaWriter>(context_, std::bind_front(derive_on, std::ref(context_.roster), order),
                                         order->bytes, *preferred, seed_of(target_.key(), cube), kPatience);
+    const std::stop_callback on_failure(failure_.get_token(), [&] { writer->give_up(); });
     try {
       co_await writer->spread();
+      call_off(context_, *order);
     } catch (const Fault& fault) {
+      call_off(context_, *order);
       if (order->problem.empty()) throw;
       throw Fault(fault.kind, fault.reason, "a block could not be made on three holders: " + order->problem);
     }
@@ -125,10 +189,13 @@ class Deriver {
     co_await spread_and_record(context_, target_, writer, std::move(changes));
   }
 
-  // Nothing if it is saved.
+  // Nothing if it is saved, and has lost no block.
   Async<std::optional<Replicas>> holders_for(CubeId cube) {
     const std::shared_ptr<const Layout> layout = co_await layouts_.get(target_.dataset, target_.timestep);
     const BlockTable table = co_await context_.block_table(target_.dataset, target_.timestep);
+    for (const BlockId block : cubes_.blocks_of(cube)) {
+      if (lost_.contains(block)) co_return table.replicas()[block];
+    }
     if (std::ranges::all_of(cubes_.blocks_of(cube), [&](BlockId block) { return is_saved(table.replicas()[block]); }))
       co_return std::nullopt;
     co_return layout->preferred_replicas(table, cubes_, cube);
@@ -140,6 +207,7 @@ class Deriver {
     *message.mutable_of() = to_wire(target_.key());
     *message.mutable_geometry() = to_wire(geometry);
     *message.mutable_formula() = formula_;
+    message.set_id(random_id());
     message.set_corner(corner);
     message.set_edge(target_.dataset->cluster_edge);
     const LevelBox box{
@@ -157,9 +225,11 @@ class Deriver {
   const wire::Formula& formula_;
   const Cubes cubes_{target_.geometry(), target_.dataset->cluster_edge};
   std::vector<DatasetPtr> inputs_;
+  std::set<BlockId> lost_;
   CubeId next_ = 0, done_ = 0;
   int under_way_ = 0;
   Signal ended_;
+  std::stop_source failure_;
 };
 
 }  // namespace

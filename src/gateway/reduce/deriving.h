@@ -7,7 +7,8 @@
 
 namespace dlvr {
 
-// The blocks that the timestep lacks. `tick` gets the share that is saved, several times a second, and throws to stop.
+// The blocks that the timestep lacks, or has lost. `tick` gets the share that is saved, several times a second, and
+// throws to stop.
 Async<> derive_timestep(Context& context, Layouts& layouts, UploadTarget target, const wire::Formula& formula,
                         std::function<Async<>(double)> tick);
 

@@ -2,6 +2,7 @@
 
 #include <boost/asio/thread_pool.hpp>
 
+#include "common/net/stoppable_calls.h"
 #include "common/node/node.h"
 #include "common/protocol/derivation.pb.h"
 #include "holder/reducing/memory_limiter.h"
@@ -23,6 +24,7 @@ class DeriveService {
   Store& store_;
   const Pace pace_;
   MemoryLimiter memory_;
+  StoppableCalls calls_;
   std::optional<asio::thread_pool> threads_;  // Most holders never need them.
 };
 

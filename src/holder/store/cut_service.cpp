@@ -33,9 +33,15 @@ Parcel<wire::BoxCut> cut_box(Store& store, const wire::CutBox& request, const Pa
 
 }  // namespace
 
-Async<Parcel<wire::BoxCut>> CutService::cut(wire::CutBox request) {
-  const auto work = [&] { return cut_box(store_, request, pace_); };
-  co_return co_await run_on(threads_, work);
+Async<Parcel<wire::BoxCut>> CutService::cut(Incoming<wire::CutBox> call, std::shared_ptr<const std::stop_token> stop) {
+  const auto work = [&] {
+    require_not_stopped(*stop);
+    return cut_box(store_, call.message, [&] {
+      pace_();
+      require_not_stopped(*stop);
+    });
+  };
+  co_return co_await run_on(call.from->peer().role == Role::gateway ? for_gateways_ : for_peers_, work);
 }
 
 }  // namespace dlvr

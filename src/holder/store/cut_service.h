@@ -2,7 +2,8 @@
 
 #include <boost/asio/thread_pool.hpp>
 
-#include "common/net/connection.h"
+#include "common/net/router.h"
+#include "common/net/stoppable_calls.h"
 #include "common/protocol/voxels.pb.h"
 #include "holder/store/store.h"
 
@@ -14,12 +15,15 @@ class CutService {
  public:
   CutService(Store& store, Pace pace) : store_(store), pace_(std::move(pace)) {}
 
-  Async<Parcel<wire::BoxCut>> cut(wire::CutBox request);
+  Async<Parcel<wire::BoxCut>> cut(Incoming<wire::CutBox> call, std::shared_ptr<const std::stop_token> stop);
+  StoppableCalls& calls() { return calls_; }
 
  private:
   Store& store_;
   const Pace pace_;
-  asio::thread_pool threads_{2};
+  StoppableCalls calls_;
+  // Peers that derive a dataset may queue minutes of cuts, and a user's read must not wait behind those.
+  asio::thread_pool for_gateways_{2}, for_peers_{2};
 };
 
 }  // namespace dlvr

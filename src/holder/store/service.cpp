@@ -50,6 +50,9 @@ class StorageService::Parts {
     serve({Role::gateway, Role::anonymous}, &Parts::put);
     serve({Role::gateway, Role::holder}, &Parts::read, Lane::bulk);
     serve({Role::gateway, Role::holder}, &Parts::cut, Lane::bulk);
+    node.router().on<wire::StopCutting>(Role::holder, [this](const Incoming<wire::StopCutting>& in) {
+      cutter_.calls().stop(in.from, in.message.id());
+    });
     serve({Role::gateway, Role::holder}, &Parts::read_region);
     serve(Role::gateway, &Parts::confirm);
     serve(Role::gateway, &Parts::read_back);
@@ -113,8 +116,9 @@ class StorageService::Parts {
   }
 
   Async<Parcel<wire::BoxCut>> cut(Incoming<wire::CutBox> call) {
+    const auto stop = cutter_.calls().begin(call.from, call.message.id());
     co_await require_right(call, call.message.blocks().of(), wire::StorageGrant::READ);
-    co_return co_await cutter_.cut(std::move(call.message));
+    co_return co_await cutter_.cut(std::move(call), stop);
   }
 
   Async<Parcel<wire::RegionCopy>> read_region(Incoming<wire::ReadRegion> call) {
