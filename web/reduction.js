@@ -16,8 +16,9 @@ export const selectionOf = (view) => ({
   box: view.slice ? undefined : view.clip,
 });
 
-/** Of a product. It has none unless each factor has. @param {...string} factors */
-export const unitOf = (...factors) => (factors.every(Boolean) ? factors.join(" × ") : "");
+/** Of a product. It has none unless each factor has. */
+export const unitOf = (/** @type {(string | undefined)[]} */ ...factors) =>
+  factors.every(Boolean) ? factors.join(" × ") : "";
 
 /**
  * Gives the result among an answer's lines, with the `parts` of its picture.

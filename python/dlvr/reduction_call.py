@@ -157,7 +157,7 @@ class _Call:
 def _post_in_rounds(
     gateways: Gateways, path: str, body: bytes | Callable[[], bytes], take: OnLine, result_count: Callable[[], int]
 ) -> None:
-    """A long call may outlast every gateway, as they are restarted in turn. So all are tried again if one has worked."""
+    """A long call may outlast every gateway, as they restart in turn. So all are tried again if one has worked."""
     heard = threading.Event()
 
     def on_line(text: bytes) -> memoryview | None:

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 from matplotlib.figure import Figure
 from PIL import Image
+from test_figures import plane
 
 from dlvr import figures, movies, reduced
-from test_figures import plane
 
 SETTINGS = {
     "image.origin": "lower",

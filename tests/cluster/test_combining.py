@@ -52,11 +52,17 @@ def test_every_route_refuses_datasets_that_disagree(client, key, value):
 
 def test_spellings_and_times_in_single_precision_are_no_obstacle(client):
     load(client, "alike", times=np.float32([0, 0.1, 0.2]).tolist(), time_units="seconds", length_units="Kilometres")
-    assert [route() for route in routes(client, "alike", 1)][0].mean == 1
+    product, *_ = [route() for route in routes(client, "alike", 1)]
+    assert product.mean == 1
     load(client, "early", times=[1.7e9, 1.7e9 + 60, 1.7e9 + 120])
     load(client, "late", times=[1.7e9 + 1, 1.7e9 + 61, 1.7e9 + 121])
     with pytest.raises(dlvr.Refused, match="the same times"):
         client.statistics("early * late")
+
+
+def test_a_derived_dataset_has_the_times_and_units_of_any_input(client):
+    made = client.derive("masked", "bare * density")
+    assert (made["times"], made["time_units"], made["length_units"]) == ([0, 0.1, 0.2], "s", "km")
 
 
 def test_an_append_keeps_fields_beside_one_another_in_step(client):

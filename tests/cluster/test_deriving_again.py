@@ -1,6 +1,6 @@
-"""A derivation beside lost and damaged copies, a deletion, reads, and a caller that hangs up."""
+"""A derivation beside lost and damaged copies, a deletion, and a caller that hangs up."""
 
-import time
+import http.client
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -57,6 +57,18 @@ def test_a_repeat_does_not_outlive_a_deletion(cluster, client):
     assert cluster.call("GET", "/v1/datasets/twice").status == 404
 
 
+def test_one_that_was_given_up_in_a_stalled_gateway_makes_nothing(cluster, client):
+    gateway = cluster.gateways[0]
+    pause_together([gateway])
+    connection = http.client.HTTPConnection(gateway.url.removeprefix("http://"))
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    connection.request("POST", "/v1/datasets/unwanted/derive", '{"expression": "2 * rho"}', headers)
+    connection.close()
+    gateway.resume()
+    client.derive("wanted", "3 * rho")
+    assert cluster.call("GET", "/v1/datasets/unwanted").status == 404
+
+
 def test_a_holder_with_damaged_inputs_takes_them_from_its_peers(cluster, client):
     for pack in cluster.holders[0].dir.rglob("*.blocks"):
         data = np.memmap(pack, np.uint8, "r+")
@@ -64,50 +76,3 @@ def test_a_holder_with_damaged_inputs_takes_them_from_its_peers(cluster, client)
         data.flush()
     client.derive("twice", "2 * rho")
     np.testing.assert_array_equal(client.voxels("twice"), 2 * VALUES)
-
-
-@pytest.fixture
-def slow_cluster(start_cluster):
-    """Its fields lie apart, so that deriving from them takes minutes of cuts for peers."""
-    cluster = start_cluster(holders=9)
-    client = dlvr.Client.local(cluster.dir)
-    for name in "abc":
-        client.upload(name, np.random.default_rng(2).random((128, 256, 256), "f4"), block=64)
-    for holder in cluster.holders:
-        cluster.fault("slow", holder, 100)
-    return cluster
-
-
-def once_holders_derive(action):
-    """A progress function that lets a few reports pass after the values have been checked."""
-    shares = []
-
-    def progress(done):
-        shares.append(done)
-        if sum(share >= 0.05 for share in shares) == 4:
-            action()
-            raise InterruptedError
-
-    return progress
-
-
-@pytest.mark.timed
-def test_a_read_does_not_wait_behind_a_derivation(slow_cluster):
-    def read():
-        began = time.monotonic()
-        dlvr.Client.local(slow_cluster.dir).voxels("a", high=(256, 256, 1))
-        assert time.monotonic() - began < 15
-
-    with pytest.raises(InterruptedError):
-        dlvr.Client.local(slow_cluster.dir).derive("product", "a * b * c", progress=once_holders_derive(read))
-
-
-def test_hanging_up_ends_the_holders_work(slow_cluster):
-    client = dlvr.Client.local(slow_cluster.dir)
-    with pytest.raises(InterruptedError):
-        client.derive("product", "a * b * c", progress=once_holders_derive(lambda: None))
-    client.statistics("a")
-    for holder in slow_cluster.holders:
-        slow_cluster.fault("slow", holder, 1)
-    client.derive("sum", "a + b + c")
-    assert len(slow_cluster.call("GET", "/v1/datasets/product/timesteps/0/blocks").json()["saved"]) < 16

@@ -2,6 +2,7 @@
 
 #include "common/protocol/append_request.h"
 #include "common/protocol/dataset_json.h"
+#include "gateway/api/change_route.h"
 #include "gateway/api/reduction_route.h"
 #include "gateway/reduce/request.h"
 
@@ -27,21 +28,24 @@ struct Derivation {
     if (const auto stated = request.find("timesteps")) timesteps = timesteps_of(*stated);
   }
 
-  // It has the first input's grid and times, as far as all of them have timesteps.
+  // It has the grid, units and times of the first input that states them, as far as all of them have timesteps.
   void describe(std::span<const DatasetState> sources) {
     const Dataset& first = sources[0].description;
     dataset.geometry = first.geometry;
-    dataset.length_units = first.length_units;
-    dataset.time_units = first.time_units;
     dataset.timesteps = first.timesteps;
     dataset.beside = first.name;
     std::vector<uint32_t> ready = sources[0].ready;
     for (const DatasetState& source : sources) {
       dataset.inputs.push_back(source.id);
+      if (dataset.length_units.empty()) dataset.length_units = source.description.length_units;
+      if (dataset.times.empty() && !source.description.times.empty()) {
+        dataset.times = source.description.times;
+        dataset.time_units = source.description.time_units;
+      }
       dataset.timesteps = std::min(dataset.timesteps, source.description.timesteps);
       std::erase_if(ready, [&](uint32_t timestep) { return !std::ranges::binary_search(source.ready, timestep); });
     }
-    if (!first.times.empty()) dataset.times.assign(first.times.begin(), first.times.begin() + dataset.timesteps);
+    if (!dataset.times.empty()) dataset.times.resize(dataset.timesteps);
     validate(dataset);
     if (timesteps.empty()) timesteps = ready.empty() ? std::vector<uint32_t>{0} : ready;
   }
@@ -58,6 +62,9 @@ struct Derivation {
     if (dataset.field.empty()) dataset.field = before.field;
     if (dataset.units.empty()) dataset.units = before.units;
     dataset.beside.clear();
+    if (before.times.empty()) dataset.times.clear();
+    dataset.length_units = before.length_units;
+    dataset.time_units = before.time_units;
     std::optional<AppendRequest> growth;
     if (dataset.timesteps > before.timesteps) {
       growth.emplace(dataset.times.empty() ? Json{{"first_timestep", 0}, {"count", dataset.timesteps}}
@@ -103,6 +110,7 @@ Async<> rehearse(DataService& data, const Derivation& derivation, ReductionHooks
 
 Async<Answer> post_derivation(Call& call) {
   DataService& data = call.api.data;
+  call.permit.narrow({.is_given_up = hang_up_of(call.caller)});
   const Tally share = call.api.quotas.open_stream(call.permit.token_hash());
   const auto parse = [&] { return Derivation(call.names[0], parse_json(call.body, "the request")); };
   Derivation derivation = co_await call.off_loop(parse);
@@ -130,7 +138,7 @@ Async<Answer> post_derivation(Call& call) {
     const DatasetState created = co_await data.create_dataset(derivation.dataset, call.permit);
     path.dataset_id = created.id;
   }
-  call.permit.narrow({.dataset = path.dataset_id});
+  call.permit.narrow({.dataset = path.dataset_id, .is_given_up = hang_up_of(call.caller)});
   if (growth) co_await data.append(path.dataset, *growth, call.permit);
   for (size_t n = 0; n < derivation.timesteps.size(); ++n) {
     path.timestep = derivation.timesteps[n];

@@ -24,7 +24,7 @@ Async<Replicas> ReplicaWriter::spread() {
   for (Time give_up_at = Clock::now() + kReturnPatience;;) {
     const Time now = Clock::now();
     note_progress(now);
-    if (is_given_up_ || now >= moved_ + std::max(2 * patience_, transfer_time(bytes_))) throw too_few_holders();
+    if (is_given_up_ || now >= moved_ + std::max(5 * patience_, transfer_time(bytes_))) throw too_few_holders();
     if (const std::optional<Replicas> replicas = usable_replicas(preferred_, stored_, seed_)) co_return *replicas;
     if (const std::optional<Replicas> replicas = usable_replicas(preferred_, promising(now), seed_)) {
       for (const HolderId holder : *replicas) start(holder, now);

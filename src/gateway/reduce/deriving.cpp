@@ -46,9 +46,10 @@ void call_off(Context& context, const CubeOrder& order) {
 
 Async<uint64_t> derive_on(Roster& roster, std::shared_ptr<CubeOrder> order, HolderId holder) {
   try {
-    const Duration patience = 4 * kPatience + transfer_time(order->bytes * order->message.inputs_size());
+    // It waits its turn behind the holder's other cubes. The writer sees whether those move.
+    constexpr Duration kLongestCall = std::chrono::hours(1);
     order->unfinished.insert(holder);
-    const auto reply = co_await roster.call<wire::Derived>(holder, order->message, Lane::bulk, patience);
+    const auto reply = co_await roster.call<wire::Derived>(holder, order->message, Lane::bulk, kLongestCall);
     order->unfinished.erase(holder);
     order->made = reply.message;
     co_return reply.message.room_bytes();

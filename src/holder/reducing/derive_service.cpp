@@ -69,6 +69,7 @@ class Derivation {
         inputs.push_back(slabs[input].data());
       }
       evaluate(order_.formula(), geometry_, slab, inputs, &values[box_.voxels.offset(slab.voxels.low)]);
+      pace();
     }
     if (unreadable_.size() > unreadable_before) return std::nullopt;
     BlockBatch batch(from_wire(order_.of()), geometry_);
@@ -140,7 +141,8 @@ class Derivation {
 
 }  // namespace
 
-DeriveService::DeriveService(Node& node, Store& store, Pace pace) : node_(node), store_(store), pace_(std::move(pace)) {
+DeriveService::DeriveService(Node& node, Store& store, Pace pace, std::function<double()> cores)
+    : node_(node), store_(store), pace_(std::move(pace)), cores_(std::move(cores)) {
   node.router().serve<wire::DeriveBlocks, wire::Derived>(Role::gateway, std::bind_front(&DeriveService::derive, this));
   node.router().on<wire::StopDeriving>(
       Role::gateway, [this](const Incoming<wire::StopDeriving>& in) { calls_.stop(in.from, in.message.id()); });
@@ -152,7 +154,10 @@ Async<Parcel<wire::Derived>> DeriveService::derive(Incoming<wire::DeriveBlocks> 
   std::set<BlockKey> unreadable;
   while (true) {
     Derivation derivation(call.message, store_, unreadable);
-    const std::shared_ptr<void> room = co_await memory_.take(derivation.memory_bytes());
+    // One fetches while another is worked out. If all began at once, they would crowd out reads and repair, and none
+    // would end before the gateway took the holder for stuck.
+    const auto at_once = static_cast<size_t>(std::max(std::ceil(2 * cores_()), 1.0));
+    const std::shared_ptr<void> room = co_await memory_.take(derivation.memory_bytes(), at_once);
     co_await derivation.fetch(node_.endpoint(), *stop);
     const auto work = [&] { return derivation.make(pace_, *stop); };
     std::optional<wire::Derived> made = co_await run_on(*threads_, work);

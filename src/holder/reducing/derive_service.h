@@ -14,8 +14,8 @@ namespace dlvr {
 // peers send just the voxels that it needs.
 class DeriveService {
  public:
-  // `pace` lets frames go first.
-  DeriveService(Node& node, Store& store, Pace pace);
+  // `pace` lets frames go first. `cores` says how many the holder gets.
+  DeriveService(Node& node, Store& store, Pace pace, std::function<double()> cores);
 
  private:
   Async<Parcel<wire::Derived>> derive(Incoming<wire::DeriveBlocks> call);
@@ -23,7 +23,8 @@ class DeriveService {
   Node& node_;
   Store& store_;
   const Pace pace_;
-  MemoryLimiter memory_;
+  const std::function<double()> cores_;
+  MemoryLimiter memory_{std::min<size_t>(256 << 20, working_bytes(node_.config()))};
   StoppableCalls calls_;
   std::optional<asio::thread_pool> threads_;  // Most holders never need them.
 };

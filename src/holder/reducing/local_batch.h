@@ -27,6 +27,7 @@ class LocalBatch {
 
   size_t pieces() const { return (keys_[0].size() + blocks_per_piece_ - 1) / blocks_per_piece_; }
   size_t block_bytes() const { return block_bytes_; }
+  size_t piece_bytes() const { return blocks_per_piece_ * plan_.inputs * block_bytes_; }
   bool may_fetch() const { return !sources_.empty(); }
   // Whether finish() is quick enough for the loop.
   bool is_small() const;

@@ -1,30 +1,40 @@
 #pragma once
 
 #include "common/net/concurrency.h"
+#include "common/node/config.h"
 
 namespace dlvr {
 
 // Bounds the voxels that some work has in memory, unless a single piece has more. First come, first served.
 class MemoryLimiter {
  public:
-  // Hold the result while they are there.
-  Async<std::shared_ptr<void>> take(size_t bytes) {
+  explicit MemoryLimiter(size_t most_bytes) : most_bytes_(most_bytes) {}
+
+  // Hold the result while they are there. It also waits while `most_pieces` are held.
+  Async<std::shared_ptr<void>> take(size_t bytes, size_t most_pieces = SIZE_MAX) {
     const size_t turn = queued_++;
-    while (turn != begun_ || (bytes_ > 0 && bytes_ + bytes > kMostBytes)) co_await changed_.wait();
+    while (turn != begun_ || pieces_ >= most_pieces || (bytes_ > 0 && bytes_ + bytes > most_bytes_))
+      co_await changed_.wait();
     ++begun_;
+    ++pieces_;
     bytes_ += bytes;
     changed_.notify_all();
     co_return std::shared_ptr<void>(nullptr, [this, bytes](void*) {
+      --pieces_;
       bytes_ -= bytes;
       changed_.notify_all();
     });
   }
 
  private:
-  static constexpr size_t kMostBytes = 256 << 20;
-
-  size_t bytes_ = 0, queued_ = 0, begun_ = 0;
+  const size_t most_bytes_;
+  size_t bytes_ = 0, pieces_ = 0, queued_ = 0, begun_ = 0;
   Signal changed_;
 };
+
+// Frames go first, so other work makes do with the room that they may take.
+inline size_t working_bytes(const NodeConfig& config) {
+  return config.holder.drawing_mb > 0 ? static_cast<size_t>(config.holder.drawing_mb) << 20 : SIZE_MAX;
+}
 
 }  // namespace dlvr

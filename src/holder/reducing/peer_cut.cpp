@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Its peers are all deriving too, so asking a second one early only adds to their work.
-constexpr Duration kPatience = 3s, kLeastTimeout = 10s;
+constexpr Duration kPatience = 3s, kLeastTimeout = 30s;
 constexpr double kSlowBytesPerS = 1e6;
 
 // The calls to the peers share it.

@@ -86,6 +86,8 @@ Async<> ReduceService::reduce_piece(std::shared_ptr<LocalBatch> batch, size_t pi
     return !batch->is_stopped() && (piece == 0 || (Clock::now() < deadline && !batch->is_full()));
   };
   if (!is_wanted()) co_return;
+  const std::shared_ptr<void> working_room = co_await working_.take(batch->piece_bytes());
+  if (!is_wanted()) co_return;
   LocalBatch::Fetched fetched;
   std::shared_ptr<void> room;
   if (const std::vector<LocalBatch::Errand> errands = batch->errands(piece); !errands.empty()) {

@@ -42,7 +42,7 @@ class ReduceService {
   std::map<Name, Entry> entries_;
   bool is_tidying_ = false;
   ScanBuffers buffers_;
-  MemoryLimiter fetching_;
+  MemoryLimiter fetching_{256 << 20}, working_{working_bytes(node_.config())};
   std::map<std::string, Time> passed_over_;   // Peers, by name.
   std::optional<asio::thread_pool> threads_;  // Most holders never need them.
 };

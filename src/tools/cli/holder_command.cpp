@@ -29,7 +29,7 @@ void keep_freed_memory() {
                std::filesystem::path(config_file).replace_extension(".mounts")});
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
-  DeriveService deriving(node, store, [&] { drawing.give_way(); });
+  DeriveService deriving(node, store, [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
   const auto after_all_frames = [&] {
     drawing.shared_cores().give_way();
     drawing.give_way();
