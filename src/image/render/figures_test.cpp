@@ -65,6 +65,16 @@ TEST_P(FiguresTest, DrawsACutSolidInGlass) {
   expect_right_all_round();
 }
 
+TEST_P(FiguresTest, ALampStraightBehindLightsNoPartOfARoughSurface) {
+  const WholeVolume rough(kGeometry, [](const Index3& at) { return std::sin(at[0] * at[1] + 0.7 * at[2] * at[2]); });
+  view_.camera = {kMiddle + Vec3{{90, 50, 40}}, kMiddle, {{0, 0, 1}}, Lens::orthographic, 40};
+  view_.show({{{0.1, {1, 1, 1}, 0.3}}, {{{0, 0, -1}}, 0, 1, 0}, fog_});
+  const std::vector<Level> levels = uniform_levels(kGeometry, 0);
+  const std::vector<Light> picture = draw_picture(rough, view_, levels, 2);
+  for (const Light& light : picture) ASSERT_LT(255 * light.colour[0], 0.3);
+  EXPECT_LE(worst_error(rough, view_, levels, picture), 0.3);
+}
+
 TEST_P(FiguresTest, ABoxOwnsItsLowFacesAndLeavesNoSkinOnTheVolume) {
   view_ = {1, 1, {}, {Scale::linear, 60, {{0, {1, 1, 1}, 1}}}};
   const auto transmittance = [&](double low, double high, double y) {

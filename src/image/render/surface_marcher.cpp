@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kHalvings = 3;        // Of a step, on the way to where it meets a surface.
 constexpr int kGlossSquarings = 5;  // A highlight falls off with the 32nd power of a cosine.
+// A normal whose cosine with the ray is smaller points to the side of the surface that the ray came from.
+constexpr double kEdgeOn = 1e-3;
 
 constexpr double kEffortBetweenPauses = 1e6;
 constexpr double kLatest = 0x1p52;  // Doubles can count no more steps.
@@ -169,7 +171,9 @@ class SurfaceMarcher::Tracer {
     }
     const Vec3 back_along = to_viewer(ray);
     const Rgb colour = box_.colouring ? box_.colouring->colour_at(sampler_, box_, hit) : surface.colour;
-    light.add(marcher_.lit(colour, direction_of((rises ? -1 : 1) * slope, back_along), back_along), surface.opacity);
+    Vec3 normal = direction_of((rises ? -1 : 1) * slope, back_along);
+    if (dot(normal, back_along) < -kEdgeOn) normal = -1 * normal;
+    light.add(marcher_.lit(colour, normal, back_along), surface.opacity);
     ++work_.exact_means;
     work_.effort += kEffortPerSurfaceHit;
   }

@@ -11,6 +11,7 @@ namespace {
 constexpr double kShortestStretch = 1e-6;  // In steps of level 0.
 // A point that is this many voxels from a plane is on it, and a ray that nears it by less in a step runs along it.
 constexpr double kOnFace = 1e-9, kLeastApproach = 1e-13;
+constexpr double kEdgeOn = 1e-3;  // A cosine.
 
 struct Meeting {
   double t;
@@ -120,7 +121,9 @@ void Reference::meet_surfaces(const Ray& ray, const End& front, const End& back,
       half[axis] = geometry().spacing[axis] * (1 << level) / 2;
       gradient[axis] = (value_at(hit + half) - value_at(hit - half)) / (2 * half[axis]);
     }
-    const Vec3 normal = gradient == Vec3{} ? -1 * ray.direction : (rises ? -1 : 1) * unit(gradient);
+    const Vec3 uphill = gradient == Vec3{} ? ray.direction : unit(gradient);
+    const double cosine = dot(uphill, ray.direction);
+    const Vec3 normal = ((std::abs(cosine) <= kEdgeOn ? rises : cosine > 0) ? -1 : 1) * uphill;
     light.add_behind(lit(ray, normal, colour_at(hit, level, surface.colour), surface.opacity));
   }
 }
