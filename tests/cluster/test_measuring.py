@@ -71,17 +71,18 @@ def test_a_short_frame_that_meets_a_long_probe_of_the_link_has_no_holes(start_cl
     assert any(is_whole_or_refused() for _ in range(3))
 
 
-@pytest.mark.xfail(strict=False, reason="its floor would have to wait behind the probe's filler")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its floor would have to wait behind the probe's filler")
 def test_a_short_frame_that_meets_a_long_probe_of_the_link_is_not_refused(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "log_level=debug", holders=3, gateways=4, groups=4)
     cluster.run("synth", "--dataset", "nova", "--shape", 32, "--block", 16)
     cluster.down()
     cluster.up("--rtt-ms", 300, "--gateway-mbit", 30)
     short = VIEW | {"limit_ms": 500}
-    wait_until_a_long_probe_begins(cluster)
-    during = cluster.call("POST", "/v1/frames", short, gateway=3)
-    wait_for(lambda: cluster.call("POST", "/v1/frames", short, gateway=3).status == 200, "the same frame afterwards")
-    assert during.status == 200, during.body
+    for _ in range(5):  # On a busy machine, a request may miss the probe.
+        wait_until_a_long_probe_begins(cluster)
+        during = cluster.call("POST", "/v1/frames", short, gateway=3)
+        wait_for(lambda: cluster.call("POST", "/v1/frames", short, gateway=3).status == 200, "the frame afterwards")
+        assert during.status == 200, during.body
 
 
 def test_a_stated_limit_of_the_link_does_not_lengthen_its_probes(start_cluster: StartCluster) -> None:

@@ -171,7 +171,7 @@ def test_a_slow_stream_is_refused_what_its_link_cannot_carry_and_the_suggested_l
 
 @pytest.mark.parametrize(
     "pongs",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is misdated"))],
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is misdated"))],
 )
 def test_a_request_that_waited_unread_for_too_long_is_not_refused(cluster: Cluster, pongs: bool) -> None:
     """The kernel tells only when its last bytes came. This client answers no ping, so it counts as 5 Mbit/s."""
@@ -187,16 +187,18 @@ def test_a_request_that_waited_unread_for_too_long_is_not_refused(cluster: Clust
             if frame.opcode == websocket.ABNF.OPCODE_BINARY and manifest_of(frame.data)["final"]:
                 return "final"
 
-    with contextlib.closing(websocket.create_connection(url, 8, subprotocols=["dlvr", cluster.token])) as stream:
-        gateway.pause()
-        try:
-            stream.send(json.dumps(request | {"seq": 0}))
-            time.sleep(0.5)
-            if pongs:
-                stream.pong()
-        finally:
-            gateway.resume()
-        assert ending_of(stream) == "final"
+    for _ in range(5 if pongs else 1):  # A busy gateway may miss its moment to refuse.
+        with contextlib.closing(websocket.create_connection(url, 8, subprotocols=["dlvr", cluster.token])) as stream:
+            gateway.pause()
+            try:
+                stream.send(json.dumps(request | {"seq": 0}))
+                time.sleep(0.5)
+                if pongs:
+                    stream.pong()
+            finally:
+                gateway.resume()
+            assert ending_of(stream) == "final"
+        request["height"] += 1
 
 
 def test_a_drag_on_a_slow_stream_ends_every_request_in_time(slow_user: User) -> None:
@@ -244,7 +246,7 @@ def test_noise_leaves_a_narrow_gateway_in_time_for_several_users(start_cluster: 
     assert all(-1 not in levels_in_time(exchange) for exchange in exchanges)
 
 
-def frame_beside_an_export(start_cluster: StartCluster, limit_ms: int) -> Exchange:
+def frames_beside_an_export(start_cluster: StartCluster, limit_ms: int, count: int) -> list[Exchange]:
     cluster = with_noise(start_cluster(holders=3))
     cluster.down()
     cluster.up("--gateway-mbit", 10)
@@ -254,21 +256,23 @@ def frame_beside_an_export(start_cluster: StartCluster, limit_ms: int) -> Exchan
     with contextlib.closing(http.client.HTTPConnection(gateway.url.removeprefix("http://"))) as exporter:
         exporter.request("POST", "/v1/frames", json.dumps(export), {"Authorization": f"Bearer {cluster.token}"})
         wait_for(lambda: gateway.metrics()["dlvr_result_bytes_total"] > 8e6, "the export's detail")
-        frame = user.send(NOISE | {"limit_ms": limit_ms, "width": 64, "height": 64})
+        for _ in range(count):
+            user.send(NOISE | {"limit_ms": limit_ms, "width": 64, "height": 64})
+            user.wait_for_endings()
         user.close()
-    return frame
+    return user.exchanges
 
 
 def test_an_export_that_fills_the_gateways_link_lets_other_users_floors_pass(start_cluster: StartCluster) -> None:
-    assert -1 not in levels_in_time(frame_beside_an_export(start_cluster, 5000))
+    assert -1 not in levels_in_time(frames_beside_an_export(start_cluster, 5000, 1)[0])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a floor cannot pass what the kernels have taken")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a floor cannot pass what the kernels have taken")
 def test_a_short_frame_is_drawn_beside_an_export_that_fills_the_gateways_link(start_cluster: StartCluster) -> None:
-    assert -1 not in levels_in_time(frame_beside_an_export(start_cluster, 200))
+    assert all(-1 not in levels_in_time(frame) for frame in frames_beside_an_export(start_cluster, 200, 10))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="no notice can pass a PNG that has begun")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no notice can pass a PNG that has begun")
 def test_a_refusal_is_in_time_behind_a_picture(cluster: Cluster, tunnel: str) -> None:
     address, header = tunnel.replace("http", "ws") + "/v1/stream", [f"Authorization: Bearer {cluster.token}"]
     with contextlib.closing(websocket.create_connection(address, header=header, timeout=60)) as stream:
