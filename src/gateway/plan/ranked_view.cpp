@@ -30,14 +30,16 @@ std::vector<uint64_t> depth_keys(const Geometry& geometry, const Camera& camera,
   return keys;
 }
 
-Style style_of(const TimestepFacts& facts, const Transfer& transfer) {
-  return checksum(std::as_bytes(std::span(transfer.points)), facts.key.dataset);
+Style style_of(const TimestepFacts& facts, const View& view) {
+  const Style kind = view.surfaces.has_value() + 2 * view.colour_by.has_value() + 4 * !view.cut.empty();
+  return kind << kStyleKindShift |
+         checksum(std::as_bytes(std::span(view.transfer.points)), facts.key.dataset) >> (64 - kStyleKindShift);
 }
 
 }  // namespace
 
 RankedView::RankedView(const TimestepFacts& facts, const View& view)
-    : RankedView(facts.geometry, view.camera, facts.ranker.rank(view), style_of(facts, view.transfer),
+    : RankedView(facts.geometry, view.camera, facts.ranker.rank(view), style_of(facts, view),
                  std::span(view.transfer.points).size_bytes(), view.pixels()) {}
 
 RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style, size_t style_bytes,

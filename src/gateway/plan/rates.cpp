@@ -7,6 +7,8 @@ namespace dlvr {
 namespace {
 
 constexpr double kKeptPerObservation = 0.9995, kWeightOfOthers = 0.05;
+// The score predicts figures less well than plain volumes, and too low a forecast ends in holes.
+constexpr double kFirstEffortOfFigures = 1.5;
 constexpr size_t kKeptStyles = 64;
 
 }  // namespace
@@ -24,15 +26,23 @@ Rates first_rates() {
   return rates;
 }
 
+RateBook::RateBook() {
+  for (size_t kind = 0; kind < by_kind_.size(); ++kind) {
+    by_kind_[kind] = std::make_shared<Rates>(first_rates());
+    for (Rate& rate : std::views::join(*by_kind_[kind]))
+      rate = Rate(kind == 0 ? 1 : kFirstEffortOfFigures, rate.bytes_per_pixel.factor());
+  }
+}
+
 const std::shared_ptr<Rates>& RateBook::find(Style style) const {
   const auto found = std::ranges::find(recent_, style, [](const auto& entry) { return entry.first; });
-  return found == recent_.end() ? all_ : found->second;
+  return found == recent_.end() ? by_kind_[style >> kStyleKindShift] : found->second;
 }
 
 void RateBook::meet(Style style) {
   std::shared_ptr<Rates> rates = find(style);
-  if (rates == all_) {
-    rates = std::make_shared<Rates>(*all_);
+  if (rates == by_kind_[style >> kStyleKindShift]) {
+    rates = std::make_shared<Rates>(*by_kind_[style >> kStyleKindShift]);
     for (Rate& rate : std::views::join(*rates)) rate = Rate(rate.effort.factor(), rate.bytes_per_pixel.factor());
   }
   std::erase_if(recent_, [&](const auto& entry) { return entry.first == style; });
@@ -51,13 +61,13 @@ void RateBook::observe(Style style, RayGrid grid, Level finest, const Outcome& o
     }
     own.bytes_per_pixel.observe(outcome.bytes, outcome.pixels);
   };
-  teach(*all_);
-  if (const std::shared_ptr<Rates>& own = find(style); own != all_) teach(*own);
+  teach(*by_kind_[style >> kStyleKindShift]);
+  if (const std::shared_ptr<Rates>& own = find(style); own != by_kind_[style >> kStyleKindShift]) teach(*own);
 }
 
 // Too few rays cost a frame far more than too many cost the others, so it rises faster than it falls.
 void RateBook::observe_ray_error(Style style, double factor) {
-  if (const std::shared_ptr<Rates>& own = find(style); own != all_)
+  if (const std::shared_ptr<Rates>& own = find(style); own != by_kind_[style >> kStyleKindShift])
     own->ray_error = std::lerp(own->ray_error, std::max(factor, 1.0), factor > own->ray_error ? 0.5 : 0.15);
 }
 

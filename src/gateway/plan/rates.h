@@ -42,12 +42,16 @@ struct ViewBias {
   double ray_error = 1, effort = 1;
 };
 
-// Names a dataset under one transfer function.
+// Names a dataset under one transfer function. Its top three bits say whether it has surfaces, colours
+// from a second field or a cut, and are 0 for a plain volume.
 using Style = uint64_t;
+constexpr int kStyleKindShift = 61;
 
 class RateBook {
  public:
-  // Call it as a frame begins. A new style starts from the rates of all.
+  RateBook();
+
+  // Call it as a frame begins. A new style starts from the rates of all of its kind.
   void meet(Style style);
   std::shared_ptr<const Rates> of(Style style) const { return find(style); }
 
@@ -58,10 +62,10 @@ class RateBook {
   void observe_ray_error(Style style, double factor);
 
  private:
-  // Gives the rates of all for a style that is not kept.
+  // Gives the rates of its kind for a style that is not kept.
   const std::shared_ptr<Rates>& find(Style style) const;
 
-  std::shared_ptr<Rates> all_ = std::make_shared<Rates>(first_rates());
+  std::array<std::shared_ptr<Rates>, 1 << (64 - kStyleKindShift)> by_kind_;
   std::deque<std::pair<Style, std::shared_ptr<Rates>>> recent_;  // The newest first.
 };
 

@@ -20,14 +20,21 @@ int milliseconds_between(Time from, Time to) { return (to - from) / std::chrono:
 
 Excuse excuse_of_running(const Attempt& attempt) { return attempt.is_hopeless ? Excuse::hopeless : Excuse::full; }
 
+// A later pass's backups pass all other detail, but never a sketch.
+Priority as_ordered(Priority priority, bool is_sketch) {
+  if (priority == Priority::urgent) return is_sketch ? priority : Priority::pressing;
+  return std::clamp(priority, Priority::normal, Priority::background);
+}
+
 }  // namespace
 
-Dispatcher::Dispatcher(PassContext& frame, double effort_bias)
+Dispatcher::Dispatcher(PassContext& frame, double effort_bias, bool is_sketch)
     : frame_(frame),
       ranked_view_(*frame.ranked_view),
       times_(frame.times),
       fleet_(frame.fleet),
       first_task_(frame.passes++ * kTasksPerPass),
+      is_sketch_(is_sketch),
       assigner_(ranked_view_, frame.timestep, fleet_, fleet_.holders(), frame.seed, effort_bias) {}
 
 DrawingId Dispatcher::add(const PieceEstimate& estimate) {
@@ -71,7 +78,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
       fleet_.prices.note_ordered(task.effort / assigner_.capacity());
     frame_.totals.ordered += task.effort;
     if (is_hedge) frame_.totals.hedged += task.effort;
-    task.priority = std::min(task.priority, Priority::background);
+    task.priority = as_ordered(task.priority, is_sketch_);
     frame_.outgoing.tasks[{share.by.holder, drawing.estimate.cuts.grid}].push_back(std::move(task));
   }
 }
@@ -118,12 +125,12 @@ StripeMask Dispatcher::left_by(DrawingId id, bool counts_doubted) const {
 // A holder hands work back by itself once it has measured that it is too slow. That leaves the holders that have gone
 // silent, work that will come too near the end to be counted on, and work that holds up its pass. Behind a full link
 // every answer is overdue and holders seem silent, and more work would only lengthen the wait.
-std::vector<DrawingId> Dispatcher::doubt_overdue(Time now) {
+std::vector<DrawingId> Dispatcher::doubt_overdue(bool is_cheap, Time rescue, Time now) {
   const Tuning& tuning = fleet_.tuning;
-  const Time rescue = times_.rescue(), last_chance = times_.last_chance();
+  const Time last_chance = times_.last_chance();
   const bool is_link_full = fleet_.link.is_full(now);
   const Duration queue = from_seconds(fleet_.link.queue_s(now));
-  const double patience = (1 + tuning.patience) * (tally_.effort_out <= kTailShare * tally_.effort ? 1 : 2);
+  const double patience = (1 + tuning.patience) * (is_cheap || tally_.effort_out <= kTailShare * tally_.effort ? 1 : 2);
   const auto slack =
       kSlackShare * (times_.finish - times_.arrived) + from_seconds(fleet_.link.backlog_s(Priority::normal, now));
   const auto is_overdue = [&](const Attempt& attempt) {
@@ -133,6 +140,7 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(Time now) {
     const bool is_last_resort = is_urgent && drawings_[attempt.drawing].estimate.finest == kCoarsest;
     if (now >= last_chance && (!is_last_resort || (attempt.sent < last_chance && !is_link_full))) return true;
     if (is_link_full) return false;
+    if (is_sketch_ && !is_urgent && now >= rescue) return true;
     if (attempt.expected > times_.safe(attempt.sent) || (now >= rescue && attempt.expected <= rescue)) return true;
     return now - attempt.sent > patience * (attempt.expected - attempt.sent) + (is_urgent ? 0 : 1) * slack;
   };
@@ -145,6 +153,11 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(Time now) {
     }
     if (!attempt.owed || attempt.is_doubted || !is_overdue(attempt)) continue;
     attempt.is_doubted = true;
+    // Whatever holds up a sketch there would hold up the next, until the holder reports again.
+    if (is_sketch_ && attempt.priority == Priority::urgent) {
+      Time& free_at = fleet_.holders()[attempt.holder].processor.free_at[static_cast<int>(Priority::urgent)];
+      free_at = std::max(free_at, now + std::min(2 * (now - attempt.expected), FrameTimes::kHiccup));
+    }
     changed.push_back(attempt.drawing);
   }
   return changed;

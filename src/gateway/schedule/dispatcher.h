@@ -80,7 +80,7 @@ class Dispatcher {
     double effort_seen = 0, effort_foreseen = 0, bytes_seen = 0;  // Of all the stripes that have come.
   };
 
-  Dispatcher(PassContext& frame, double effort_bias);
+  Dispatcher(PassContext& frame, double effort_bias, bool is_sketch);
 
   Assigner& assigner() { return assigner_; }
   const Drawing& drawing(DrawingId id) const { return drawings_[id]; }
@@ -106,7 +106,7 @@ class Dispatcher {
   // Each returns the drawings that changed. A result that fits no open task of that holder is ignored.
   std::optional<DrawingId> take(HolderId holder, TaskResult result, Time now);
   std::vector<DrawingId> lose(HolderId holder, Time now);
-  std::vector<DrawingId> doubt_overdue(Time now);
+  std::vector<DrawingId> doubt_overdue(bool is_cheap, Time rescue, Time now);  // Cheap work is doubted sooner.
   // For a single block with no candidates, or a lost piece: records the failure of each of its holders on record.
   // For a block whose colours are lost, those are the colours' holders.
   void blame_replicas(DrawingId id, Time now);
@@ -131,6 +131,7 @@ class Dispatcher {
   const FrameTimes& times_;
   FleetModel& fleet_;
   const TaskId first_task_;
+  const bool is_sketch_;
   Assigner assigner_;
   std::deque<Drawing> drawings_;
   std::vector<Attempt> attempts_;  // By TaskId, from the first.

@@ -40,7 +40,7 @@ PassPlan FrameWork::plan_sketch(Time now) const {
   Cuts cuts = Cuts::all_at(policy_.one_level.value_or(kCoarsest));
   cuts.grid = policy_.one_grid ? sparsest() : std::min(frame_.ranked_view->sketch_grid(), sparsest());
   PassPlan plan = planner_.plan(cuts, terms);
-  if (cuts.grid < sparsest() && now + 2 * time_needed(plan, now) > frame_.times.finish) {
+  if (cuts.grid < sparsest() && now + 2 * time_needed(plan, now) + FrameTimes::kHiccup > frame_.times.finish) {
     cuts.grid = sparsest();
     plan = planner_.plan(cuts, terms);
   }
@@ -80,7 +80,9 @@ Duration FrameWork::time_needed(const PassPlan& sketch, Time now) const {
 void FrameWork::begin_sketch(PassPlan sketch, Time now) {
   const FleetModel& fleet = frame_.fleet;
   sketch_cuts_ = sketch.cuts;
-  const bool has_twins = sketch.priority == Priority::urgent && fleet.urgent_share() < fleet.tuning.twins &&
+  const bool is_short = sketch.finish + FrameTimes::kHiccup > frame_.times.finish;
+  const bool has_twins = sketch.priority == Priority::urgent &&
+                         (is_short || fleet.urgent_share() < fleet.tuning.twins) &&
                          std::ranges::max(sketch.demand) < fleet.tuning.twins / 10;
   sketch_.emplace(frame_, std::move(sketch),
                   Pass::Terms{policy_.hedges, planner_.error_of(sketch_cuts_), 1, true, has_twins}, now);
@@ -90,6 +92,10 @@ void FrameWork::begin_sketch(PassPlan sketch, Time now) {
 std::optional<Duration> FrameWork::failing_sketch() const {
   if (kept_ || !sketch_ || sketch_cuts_.grid < sparsest() || !sketch_->is_failing()) return std::nullopt;
   return sketch_->duration();
+}
+
+bool FrameWork::is_sketch_overdue(Time now) const {
+  return !kept_ && !taken_ && sketch_ && !sketch_->is_over() && now > sketch_->plan().finish;
 }
 
 void FrameWork::stop_refining() {
@@ -196,7 +202,9 @@ void FrameWork::tick(Time now) {
     sketch_.reset();
     begin_sketch(planner_.plan({.grid = sparsest()}, terms_for(priority, now)), now);
   }
-  if (finer_ && finer_->is_failing() && times.finish - now > 2 * (times.finish - times.rescue())) {
+  // A hurried frame has no time to mend such a pass either, and its retries would keep holders from others' sketches.
+  const bool is_hurried = kept_ && !kept_->has_holes && times.is_hurried();
+  if (finer_ && finer_->is_failing() && (is_hurried || times.finish - now > 2 * (times.finish - times.rescue()))) {
     spdlog::debug("gave up a pass: {}", finer_->summary(now));
     too_much_ = planner_.plan(finer_->plan().cuts, terms_for(Priority::normal, now)).demand;
     finer_.reset();

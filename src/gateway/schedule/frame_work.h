@@ -30,6 +30,7 @@ class FrameWork {
   void begin_sketch(PassPlan sketch, Time now);
   // What it needs in all, if its holders have shown that it cannot be drawn in time with however few rays.
   std::optional<Duration> failing_sketch() const;
+  bool is_sketch_overdue(Time now) const;
 
   // Lets it refine from `from` on if it has a picture, and from `anyway` on without.
   void allow_refining(Time from, Time anyway) { refine_from_ = from, refine_at_ = std::max(from, anyway); }

@@ -387,6 +387,7 @@ TEST_F(HolderFaults, ATinyFirstTryIsNotDueAtOnce) {
   add_test_holders(scheduler.fleet(), 1e11);
   for (HolderModel& holder : scheduler.fleet().holders()) holder.round_trip = 100ms;
   request(std::nullopt, 100);
+  run_for(Scheduler::kTick, all_draw);
   ASSERT_TRUE(std::ranges::any_of(sent, [](const SentTask& task) { return task.finest() == 0; }));
   for (const SentTask& task : sent) EXPECT_GE(task.task.time_left, 5ms);
 }

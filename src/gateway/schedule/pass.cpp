@@ -16,7 +16,11 @@ constexpr Duration kLatecomersPause = 300ms;
 // So that one frame cannot hold up the gateway's loop.
 constexpr int kReviewsPerTick = 32, kBlocksPerReview = 1024;
 // Of a pass's own work, and of its error.
-constexpr double kHedgeShare = 0.2;
+constexpr double kHedgeShare = 0.2, kSketchHedgeShare = 0.5;
+// Of the whole fleet. A sketch may take so long in all, whatever share of that is for second tries.
+constexpr double kCheapSketchSeconds = 0.03;
+// Times its own work: what a sketch has left when it stops waiting.
+constexpr double kSketchesInHand = 4;
 // A few holders that hand work back say nothing of the fleet.
 constexpr int kManyDeclined = 8;
 
@@ -42,7 +46,7 @@ Pass::Pass(PassContext& frame, PassPlan plan, Terms terms, Time now)
       plan_(std::move(plan)),
       terms_(terms),
       begun_(now),
-      dispatcher_(frame, terms.effort_bias) {
+      dispatcher_(frame, terms.effort_bias, terms.is_sketch) {
   for (const Assignment& assignment : plan_.assignments) {
     for (const Share& share : assignment.sharing.shares)
       round_trip_ = std::max(round_trip_, frame_.fleet.holders()[share.by.holder].round_trip);
@@ -98,7 +102,7 @@ void Pass::tick(Time now) {
     next_doubt_ = std::min(now + 2 * kDoubtStep, times_.last_chance());
   if (now >= next_doubt_ && terms_.hedges) {
     next_doubt_ = now + std::min(kDoubtStep, (times_.finish - times_.arrived) / 64);
-    for (const DrawingId id : dispatcher_.doubt_overdue(now)) note_change(id);
+    for (const DrawingId id : dispatcher_.doubt_overdue(is_cheap_sketch(), rescue(), now)) note_change(id);
     if (now >= times_.rescue() - (times_.finish - times_.rescue()) && plan_.priority == Priority::normal) insure(now);
     if (times_.last_joined) try_for_latecomers(now);
   }
@@ -273,8 +277,9 @@ std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
   const Cuts coarser = estimate.cuts.no_finer_than(std::min<Level>(level + 1, kCoarsest));
   const double otherwise = best ? best->estimate.error : assigner.estimate(piece, coarser).error;
   const bool matters = otherwise - estimate.error > std::max(kUnseenError, kHedgeShare * terms_.error);
-  const bool has_budget = spent_s_ <= kHedgeShare * plan_.demand[kHolders];
-  const bool is_late = now >= times_.rescue();
+  const bool has_budget =
+      is_cheap_sketch() || spent_s_ <= (terms_.is_sketch ? kSketchHedgeShare : kHedgeShare) * plan_.demand[kHolders];
+  const bool is_late = now >= rescue();
   const auto is_silent = [&](size_t n) { return !assigner.is_well(dispatcher_.attempts()[n].holder); };
   if (is_hedge && !has_budget && !matters && !terms_.full_detail && !(is_last_resort && is_late) &&
       !std::ranges::any_of(planned.attempts, is_silent))
@@ -287,11 +292,12 @@ std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
   const auto share_out = [&] {
     drawers = begun ? willing(*begun, wanted, priority) : all;
     if (!drawers.empty()) sharing = assigner.share(estimate, wanted, drawers, priority, now);
-    return !drawers.empty() && sharing.finish <= times_.rescue();
+    return !drawers.empty() && sharing.finish <= rescue();
   };
   const bool may_hurry = is_last_resort ? is_late : matters && plan_.priority == Priority::normal;
   if (!share_out() && may_hurry && std::exchange(priority, Priority::urgent) != Priority::urgent) share_out();
-  if (drawers.empty() || sharing.finish > (is_planned && unclaimed ? times_.finish : times_.safe(now))) {
+  if (drawers.empty() ||
+      sharing.finish > (is_planned && (unclaimed || terms_.is_sketch) ? times_.finish : times_.safe(now))) {
     // What nobody is drawing is sent if it has any hope, where all else is a hole or a coarser level with no excuse.
     const bool is_owed = is_planned && (terms_.full_detail || planned.excuse() != Excuse::full);
     if (!unclaimed || !(is_last_resort || is_owed)) return std::nullopt;
@@ -321,6 +327,19 @@ void Pass::order_twin(DrawingId id, StripeMask stripes, Priority priority, Time 
   if (twin.finish > times_.finish) return;
   if (now > begun_) spent_s_ += twin.demand[kHolders];
   dispatcher_.order(id, twin, true, now);
+}
+
+// A sketch that waits behind others' detail may have had no turn at all, so it needs time to be drawn anew.
+Time Pass::rescue() const {
+  if (!terms_.is_sketch || plan_.priority < Priority::background) return times_.rescue();
+  const Duration anew = from_seconds(kSketchesInHand * std::max(plan_.demand[kHolders], plan_.demand[kDisks]));
+  const Duration most = std::min<Duration>((times_.finish - begun_) * 2 / 3, kLongestInteractiveMs * 1ms);
+  return std::min(times_.rescue(), std::max(times_.rescue() - anew, times_.finish - most));
+}
+
+bool Pass::is_cheap_sketch() const {
+  return terms_.is_sketch && plan_.priority == Priority::urgent &&
+         plan_.demand[kHolders] + spent_s_ <= kCheapSketchSeconds;
 }
 
 // The effort that its tasks have taken, over what was expected. The first few say little.

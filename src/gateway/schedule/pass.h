@@ -59,6 +59,9 @@ class Pass {
     Time next_try;
   };
 
+  // From when whatever is still out gets an urgent backup.
+  Time rescue() const;
+  bool is_cheap_sketch() const;
   double surprise() const;
   void add_slot(DrawingId planned);
   DrawingId add_backup(SlotId id, Level level, const PieceEstimate& estimate);

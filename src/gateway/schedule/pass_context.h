@@ -9,12 +9,16 @@
 namespace dlvr {
 
 struct FrameTimes {
+  // A healthy but slow holder can be kept from drawing for so long, with no warning.
+  static constexpr Duration kHiccup = std::chrono::milliseconds(500);
+
   Time arrived;
   Time finish;               // Whatever has come by this is the picture. It follows the measurements of the way out.
   Time earliest_timeout;     // Holders are given until this at least.
   double rescue_factor = 0;  // See Tuning::rescue.
   std::optional<Time> last_joined;  // If it draws for other frames, which then set its times: when the last came.
 
+  bool is_hurried() const { return finish - arrived < 3 * kHiccup; }
   // From here on, whatever is still out gets a backup.
   Time rescue() const {
     const double all_s = std::max(to_seconds(finish - arrived), 0.0);

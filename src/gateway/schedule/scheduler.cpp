@@ -150,10 +150,10 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   streams_.at(frame->stream).pace.note_sketch(demand, fleet_.backlog(Priority::urgent, now), now);
   update_times(*frame);
   // The sketch goes alone at first if someone will see it, or its size matters, or its orders fill the link. A heavy
-  // one stays alone, since the next pass's loans and urgent backups would take the time that it has in hand.
+  // or hurried one stays alone, since the next pass's orders and loans would take the time that it has in hand.
   const Duration all = frame->times.finish - frame->times.arrived;
   Duration head_start = frame->seq || !delivery_.has_wide_link(id) ? all / 8 : 0s;
-  if (from_seconds(sketch.demand[kHolders]) > all / 16) head_start = all;
+  if (from_seconds(sketch.demand[kHolders]) > all / 16 || frame->times.is_hurried()) head_start = all;
   work->allow_refining(frame->refine_from, std::max(now + sketch.ordering, frame->times.arrived + head_start));
   work->begin_sketch(std::move(sketch), now);
   if (is_outdated(*frame)) work->stop_refining();
@@ -233,6 +233,11 @@ void Scheduler::advance(Frame& frame, Time now) {
     const Duration lacking = std::max(frame.times.arrived + *needed, now + *needed / 2) - frame.times.finish;
     if (refuse_in_time(frame, std::max(lacking, frame.times.finish - now), *needed, now)) return;
   }
+  // Its limit has passed with no sketch, and this is the last moment at which it can end without holes.
+  const Duration age = now - frame.times.arrived;
+  if (!has_png && work.is_sketch_overdue(now) && age > frame.request.limit_ms * 1ms &&
+      !delivery_.can_refuse(frame.id, now + 2 * kTick) && refuse_in_time(frame, age, age, now))
+    return;
   if (std::optional<Picture> picture = work.take_picture(now)) {
     // Holes that no fault explains are not shown if the frame has another way to end, or should have had one.
     const bool is_unfinished = picture->has_holes && picture->has_timeouts && !has_png;

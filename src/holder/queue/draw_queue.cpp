@@ -135,7 +135,8 @@ void DrawQueue::enqueue(Requester requester, Order order, Time now) {
 }
 
 void DrawQueue::insert(Requester requester, const Order& order, Task task, Time now) {
-  if (task.priority == Priority::pressing) task.priority = Priority::normal;
+  const bool is_pressing = task.priority == Priority::pressing;
+  if (is_pressing) task.priority = Priority::urgent;
   Entry entry{.job = std::make_shared<Job>(requester, order.frame, order.subject, std::move(task))};
   entry.deadline = now + entry.job->task.time_left;
   entry.waiting = entry.job->task.stripes;
@@ -148,10 +149,7 @@ void DrawQueue::insert(Requester requester, const Order& order, Task task, Time 
     if (!fetch.state.is_loaded()) entry.unloaded.push_back(&fetch);
     if (fetch.state.is_loaded()) entry.decoded_bytes += fetch.state.decoded_bytes;
   }
-  // A backup that must first read a fine brick would keep other frames' sketches from the disk.
-  const auto is_fine = [](const Fetch* fetch) { return fetch->is_large() && fetch->key.level < kCoarsest; };
-  entry.yields_to_sketches =
-      entry.job->task.priority == Priority::urgent && std::ranges::any_of(entry.unloaded, is_fine);
+  entry.yields_to_sketches = is_pressing;
   const auto rank = [](const Entry& e) { return std::tuple(e.job->task.priority, e.yields_to_sketches, e.deadline); };
   auto place = entries_.end();
   while (place != entries_.begin() && rank(entry) < rank(*std::prev(place))) --place;

@@ -318,7 +318,7 @@ TEST_F(DrawQueueTest, OnlyAsManyNewTasksAreHandedBackAsAnAcceptedOneNeeds) {
 TEST_F(DrawQueueTest, AnAcceptedTaskGivesWayToUrgentWorkAlone) {
   add(1, 900ms, 1s);
   add(2, 50ms, 300ms);
-  add(3, 100ms, 300ms, Priority::pressing);
+  add(3, 100ms, 300ms);
   EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3));
   add(4, 100ms, 300ms, Priority::urgent);
   EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3, 1));

@@ -138,7 +138,7 @@ TEST_F(ReadingTest, AStalledRequestersWorkNeitherStopsTheReadingNorCountsAsBackl
 }
 
 TEST_F(ReadingTest, AFloorIsReadBeforeAFineBackupThatIsDueSooner) {
-  add(1, 1, 10s, Priority::urgent);
+  add(1, 1, 10s, Priority::pressing);
   EXPECT_EQ(queue.load().read_backlog_s[0], 0);
   add(2, 1, 20s, Priority::urgent, kCoarsest);
   work_until_idle();

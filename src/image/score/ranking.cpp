@@ -230,6 +230,7 @@ Ranking Ranker::rank(const View& asked) const {
       std::ranges::any_of(view.transfer.points, [](const TransferPoint& point) { return point.opacity == 0; });
   SceneLayout layout(geometry, projection.blocks(), has_gaps);
   layout.has_surfaces = view.surfaces.has_value();
+  layout.has_opaque_surface = view.surfaces && std::ranges::count(view.surfaces->list, 1.0, &Surface::opacity) > 0;
   layout.effort_of_colour = view.colour_by ? kEffortPerColouredStep : 0;
   const ExactShares exact(geometry, view, looks->sensitivities);
   const float blocks_deep = std::cbrt(static_cast<float>(listed.size()));

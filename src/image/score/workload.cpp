@@ -56,7 +56,7 @@ std::array<float, kLevels> effort_of_surfaces(const Footprint& footprint, const 
   const Float4 of_steps = float{kEffortPerSurfaceCell} * kCellsPerStep +
                           float{kEffortPerExactStep} * std::bit_cast<Float4>(fullness.of_cells);
   const float of_hits = float{kEffortPerSurfaceHit} * footprint.path * fullness.hits;
-  return std::bit_cast<std::array<float, kLevels>>(kShareNotSkipped *
+  return std::bit_cast<std::array<float, kLevels>>((layout.has_opaque_surface ? kShareNotSkipped : Float4{} + 1) *
                                                    (footprint.rays * of_rays + steps * of_steps + of_hits));
 }
 

@@ -38,7 +38,7 @@ struct SceneLayout {
   SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps);
 
   int block_edge;
-  bool has_surfaces = false;
+  bool has_surfaces = false, has_opaque_surface = false;
   float effort_of_colour = 0;  // For each step with an opacity.
   // By level.
   Float4 steps_per_edge{};

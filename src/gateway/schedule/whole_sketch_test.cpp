@@ -1,0 +1,89 @@
+// A frame's first whole picture comes before all else, and has holders in reserve.
+#include <map>
+
+#include "gateway/schedule/test_stage.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
+
+using WholeSketch = ScriptedScheduler;
+
+TEST_F(WholeSketch, AShortFrameOrdersNoDetailUntilItHasAPicture) {
+  request(std::nullopt, 500);
+  run_for(400ms, none_answers);
+  ASSERT_FALSE(sent.empty());
+  for (const SentTask& task : sent) EXPECT_EQ(task.finest(), kCoarsest);
+}
+
+TEST_F(WholeSketch, AFrameWithNoTimeForAHiccupBeginsWithTheFewestRays) {
+  Ranking ranking = made_up_ranking(timestep.facts->geometry, 64, 1);
+  for (RankedBlock& block : ranking) block.pitch = 8, block.thinness = 1, block.is_on_edge = true;
+  ranked_view =
+      std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking, 0, 0, Size{320, 320});
+  ASSERT_LT(ranked_view->sketch_grid(), ranked_view->sparsest_grid());
+  request(std::nullopt, 300);
+  EXPECT_EQ(sent.at(0).rays, (Size{80, 80}));
+}
+
+TEST_F(WholeSketch, ALaterPassesBackupsNeverRankWithSketches) {
+  request(1);
+  run_for(Scheduler::kTick, all_draw);
+  const auto first_finer = std::ranges::find_if(sent, [](const SentTask& task) { return task.finest() < kCoarsest; });
+  const size_t of_sketch = first_finer - sent.begin();
+  run_to_end(none_answers);
+  std::set<Priority> priorities;
+  for (const SentTask& task : std::span(sent).subspan(of_sketch)) priorities.insert(task.task.priority);
+  EXPECT_THAT(priorities, Contains(Priority::pressing));
+  EXPECT_THAT(priorities, Not(Contains(Priority::urgent)));
+}
+
+TEST_F(WholeSketch, AllOfASmallSketchIsRepeatedWhileItsThirdHoldersHaveTime) {
+  request(std::nullopt, 1000);
+  std::set<std::pair<HolderId, Index3>> stuck;
+  for (const SentTask& task : sent) {
+    if (task.finest() == kCoarsest) stuck.emplace(task.holder, task.task.blocks.low);
+  }
+  std::map<size_t, Time> first_seen;
+  const Manifest& manifest = run_to_end(only_draw([&](const SentTask& task) {
+    return task.finest() == kCoarsest && !stuck.contains({task.holder, task.task.blocks.low}) &&
+           now >= first_seen.try_emplace(task.index, now).first->second + 500ms;
+  }));
+  EXPECT_THAT(manifest.levels, Not(Contains(kMissing)));
+}
+
+TEST_F(WholeSketch, ASketchThatWaitsBehindDetailPassesItWhileThereIsTime) {
+  add_test_holders(scheduler.fleet(), 3e5);
+  request(std::nullopt, 8000);
+  ASSERT_EQ(sent.at(0).task.priority, Priority::background);
+  std::map<size_t, Time> first_seen;
+  const Script script = only_draw([&](const SentTask& task) {
+    return task.task.priority == Priority::urgent &&
+           now >= first_seen.try_emplace(task.index, now).first->second + 1500ms;
+  });
+  run_for(6s, script);
+  EXPECT_THAT(run_to_end(script).levels, Not(Contains(kMissing)));
+}
+
+TEST_F(WholeSketch, AFrameWhoseLimitPassesWithNoSketchIsRefusedWhileThatIsAllowed) {
+  request(std::nullopt, 100);
+  run_for(300ms, none_answers);
+  ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal));
+  EXPECT_GT(delivered[0].at, kTestStart + 100ms);
+  EXPECT_LE(delivered[0].at, kTestStart + 200ms);
+}
+
+TEST(FirstForecasts, OfSurfacesAreCautiousWhateverVolumesHaveTaken) {
+  RateBook book;
+  for (int task = 0; task < 100; ++task) book.observe(1, 0, kCoarsest, {0.5e6, 1e6, 1e5, 1e5});
+  const Style surfaces = Style{1} << kStyleKindShift;
+  book.meet(surfaces);
+  EXPECT_GT((*book.of(surfaces))[0][kCoarsest].effort.factor(), 1);
+}
+
+}  // namespace
+}  // namespace dlvr
