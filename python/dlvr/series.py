@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 from .errors import BadVolume
 from .field_match import FieldMatch, field_match_of, is_same_group
 from .quantities import in_units, units_of
-from .units import factor, respelled
+from .units import converted, factor, respelled
 from .volume import Sliceable, Volume
 
 if TYPE_CHECKING:
@@ -45,21 +45,29 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
     times = [volume.time for volume in volumes if volume.time is not None]
     units = {respelled(volume.time_units): volume.time_units for volume in volumes}.values()
     if len(times) == len(volumes) and len(units) > 1 and "times" not in stated:
-        raise BadVolume(f"the arrays count time differently, in {sorted(units)}. Give --times, or times=.")
+        cure = "Give --time-units or --times (time_units= or times=)"
+        raise BadVolume(f"the arrays count time differently, in {sorted(units)}. {cure}.")
     if "times" not in stated:
         _require_other_moments(volumes)
     if len(times) < len(volumes) or len(units) > 1 or len(set(times)) == 1:
+        _require_listed_in_time(volumes, stated)
         require_numbered_in_order([volume.path for volume in volumes])
         return volumes
     if times == sorted(times, reverse=True) and not all(volume.has_arrays_time for volume in volumes):
         return volumes  # The user has given times that fall, as redshifts do.
     if "times" not in stated:
         return [volumes[n] for n in sorted(range(len(times)), key=times.__getitem__)]
-    # Times that rise may be given as redshifts. But a run that is listed from its end must not be made to run forwards.
-    given = list(_bare(stated, volumes)["times"])
+    _require_listed_in_time(volumes, stated)
+    return volumes
+
+
+def _require_listed_in_time(volumes: Sequence[Volume], stated: Json) -> None:
+    """By those of their own times that can be compared. A run that is listed from its end must not run forwards."""
+    timed = [(volume.time, volume.time_units) for volume in volumes if volume.time is not None]
+    times = [converted(time, by) for time, units in timed if (by := factor(units, timed[0][1]))]
+    given = list(_bare(stated, volumes).get("times", []))
     if times not in (sorted(times), sorted(times, reverse=given == sorted(given, reverse=True))):
         raise BadVolume(f"the arrays' own times, {times}, are out of order. List them in the order of time.")
-    return volumes
 
 
 def _require_other_moments(volumes: Sequence[Volume]) -> None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+import warnings
 from fractions import Fraction
 
 from .errors import BadVolume
@@ -71,7 +72,11 @@ def factor(own: str, wanted: str) -> Fraction | None:
     try:
         from astropy.units import Unit
 
-        return Fraction(f"{Unit(own).to(wanted):.14g}")  # Its own rounding makes 0.001 into 0.0010000000000000002.
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore")  # Of spellings that it reads but dislikes.
+            zero, one = Unit(own).to(wanted, [0, 1])
+        # A logarithm has no factor. astropy's own rounding makes 0.001 into 0.0010000000000000002.
+        return None if zero else Fraction(f"{one:.14g}")
     except ImportError as error:
         raise BadVolume(f"converting {own} to {wanted} needs astropy. Install it, or name no other units.") from error
     except (ValueError, TypeError):

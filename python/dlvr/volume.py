@@ -154,6 +154,13 @@ class Volume:
         stated = _given(description)
         if "times" in description:  # Their units are not those of its own time.
             stated.pop("time_units", None)
+        is_of_the_user = self.units and not (
+            self.stored_units and isinstance(self.scale, _Unstated) and not self.offset
+        )
+        if is_of_the_user and (by := factor(self.units, stated.get("units", self.units))) != 1:
+            if by is None:
+                raise BadVolume(f"{self.name} is in {self.units}, and no known factor leads to {stated['units']}")
+            stated |= {"scale": self.total_scale * float(by), "offset": self.offset and self.offset * float(by)}
         volume = copy.copy(self) if stated else self
         volume._state(stated)
         return volume
@@ -272,7 +279,7 @@ class Volume:
                 found.add(values)
             if pieces:
                 checksums.append(zlib.crc32(_as_float32(values).data))
-            elif is_exact and not found.is_empty and not self._encoding.doubt:
+            elif is_exact and not found.is_empty and not (self._encoding.doubt or self.source.has_overlaps):
                 break
         with self._named_in_refusals():
             if found.is_empty:

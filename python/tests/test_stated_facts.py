@@ -49,6 +49,12 @@ def test_one_rank_may_state_the_time_for_all():
         joined(files)
 
 
+def test_every_overlap_is_compared_before_anything_is_sent():
+    parts = [np.full((100, 2, 2), value, "f4") for value in (1, 2)]
+    with pytest.raises(BadVolume, match="other values"):
+        join_parts(parts, offsets=[(0, 0, 0), (0, 0, 99)])[0].survey()
+
+
 def test_ranks_whose_times_differ_are_no_timesteps():
     files = [hdf5(name, {"rho": RAMP}, offset=[3 * n, 0, 0], time=1 + n * 1e-9) for n, name in enumerate("ab")]
     with pytest.raises(BadVolume, match="other times"):

@@ -1,12 +1,14 @@
 """An option that names other units than the file's converts, or is refused."""
 
+import h5py
 import numpy as np
 import pytest
 import xarray
 from astropy import units
+from astropy.io import fits
 from test_volume import RAMP, whole
 
-from dlvr import BadVolume, Volume
+from dlvr import BadVolume, Volume, open_volume
 from dlvr.series import as_volumes, describe
 
 
@@ -54,6 +56,7 @@ def test_values_are_converted(own, factor):
     ("array", "stated", "cure"),
     [
         (placed(value_units="code_density"), {"units": "g/cm3"}, {"scale": 1}),
+        (placed(value_units="dex(g/cm3)"), {"units": "g/cm3"}, {"scale": 1}),
         (placed(value_units="K"), {"units": "deg_C"}, {"offset": -273.15}),
         (placed(["code_length"] * 3), {"length_units": "km"}, {"origin": [0] * 3, "spacing": [1] * 3}),
         (placed(time_units="days since 2000-01-01"), {"time_units": "days since 2001-01-01"}, {"time": 3}),
@@ -71,6 +74,32 @@ def test_what_no_factor_converts_is_refused_with_a_cure(array, stated, cure):
 def test_lengths_may_be_spelt_out(name, in_km):
     volume = Volume(placed([name, "km", "kilometers"]))
     assert (volume.spacing, volume.length_units) == (pytest.approx([2e5, 2e5, 2e5 * in_km]), "kilometers")
+
+
+def test_a_description_converts_the_units_that_a_volume_was_given():
+    for given in Volume(RAMP, units="kg", scale=2, offset=1), Volume(2 * RAMP + 1, units="kg"):
+        np.testing.assert_array_equal(whole(*as_volumes([given], {"units": "g"})), 2000 * RAMP + 1000)
+        with pytest.raises(BadVolume, match="no known factor"):
+            as_volumes([given], {"units": "K"})
+
+
+def test_times_in_several_units_must_be_listed_in_order():
+    late, early = Volume(RAMP, time=1, time_units="s"), Volume(RAMP, time=900, time_units="ms")
+    assert len(as_volumes([early, late], {"times": [1, 2]})) == 2
+    for volumes in [late, early], [late, RAMP, early]:
+        with pytest.raises(BadVolume, match="out of order"):
+            as_volumes(volumes, {"times": range(len(volumes))})
+
+
+def test_units_in_attributes_of_their_own_count(tmp_path):
+    fits.writeto(tmp_path / "a.fits", RAMP, fits.Header({"TIME": 2.0, "TIMEUNIT": "s"}))
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.attrs.update(
+            time=2.0, time_units="s", axisLabels=list("zyx"), gridSpacing=[1] * 3, gridGlobalOffset=[0] * 3
+        )
+        file.create_dataset("rho", data=RAMP).attrs.update(unitSI=1e3, unitDimension=[-3, 1, 0, 0, 0, 0, 0])
+    assert [open_volume(tmp_path / name, time_units="ms").time for name in ("a.fits", "a.h5")] == [2000] * 2
+    np.testing.assert_array_equal(whole(open_volume(tmp_path / "a.h5", units="g/cm3")), RAMP)
 
 
 def test_a_description_leaves_the_users_volume_as_it_was():

@@ -18,6 +18,7 @@ from .surroundings import note_what_is_unread, time_in_header
 from .variable import Variable
 
 _TIME_NAMES = "time", "Time", "TIME", "t", "times", "current_time", "sim_time", "simulation_time"
+_SI_UNITS = "m", "kg", "s", "A", "K", "mol", "cd"
 _MERELY_ALIKE = 3  # As walltime and timestep are.
 
 
@@ -97,7 +98,9 @@ def _times_of(variable: Variable) -> Iterator[tuple[float, str]]:
         nearer = variable.group_attributes[: -max(len(array.group_attributes), 1)]
         if math.isfinite(time) and next(_times_in(nearer), time) == time:
             yield time, array.time_units
-    yield from ((time, "") for time in stated)
+    units = (variable.inherited(name) for name in ("time_units", "time_unit"))
+    named = next((text_of(it) for it in units if isinstance(it, str | bytes)), "")
+    yield from ((time, named) for time in stated)
 
 
 def _lines(coordinate: Variable, axis: int) -> npt.NDArray[Any]:
@@ -237,6 +240,11 @@ def _open_pmd(variable: Variable, found: Described) -> None:
     if found.time is not None and seconds is not None:
         found.time, found.time_units = found.time * float(seconds), "s"
     factor = float(variable.attributes.get("unitSI", 1))
+    if "unitSI" in variable.attributes and np.size(powers := variable.inherited("unitDimension")) == len(_SI_UNITS):
+        factors = (
+            f"{unit}^{power:g}".removesuffix("^1") for unit, power in zip(_SI_UNITS, powers, strict=True) if power
+        )
+        found.units = found.units or " ".join(factors)
     found.has_new_factor = factor != 1
     found.encoding = replace(found.encoding, scale=found.encoding.scale * factor, offset=found.encoding.offset * factor)
     found.axes[:] = axes[::-1] if text_of(variable.inherited("dataOrder")) == "F" else axes

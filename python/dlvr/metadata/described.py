@@ -87,6 +87,7 @@ class Described:
     other_files: Sequence[str] = ()  # That hold some of its values.
     raw_offset: int | None = None  # Where it starts, if it lies in its one file in one piece, in C's order.
     ghosts: Any = None  # Sliced as the array is, it gives True for copies of what another piece owns.
+    has_overlaps: bool = False  # Only reading them shows whether its pieces agree there.
     whole_shape: Sequence[int] = ()  # Of the array that its file says it is a piece of.
 
     def __post_init__(self) -> None:

@@ -137,6 +137,7 @@ def _place(found: Described, header: Any) -> None:
 
 def _find_time(found: Described, header: Any) -> None:
     found.time = float(time) if isinstance(time := header.get("TIME"), int | float) else None
+    found.time_units = "" if found.time is None else str(header.get("TIMEUNIT", ""))
     for n in range(1, len(found.shape) + 1):
         if str(header.get(f"CTYPE{n}", "")).strip().upper() == "TIME":
             step = header.get(f"CD{n}_{n}", header.get(f"CDELT{n}", 1) * header.get(f"PC{n}_{n}", 1))

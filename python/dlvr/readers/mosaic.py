@@ -99,4 +99,7 @@ def joined(pieces: Sequence[Described], lows: Table, zyx: Sequence[int] = (0, 1,
     highs = lows + np.array([piece.shape for piece in pieces]) - 2 * margin
     _require_no_gap(pieces, lows[:, list(zyx)], highs[:, list(zyx)])
     mosaic = _Mosaic(pieces, lows, highs, margin)
-    return replace(pieces[0], array=mosaic, is_unwritten=mosaic.is_unwritten, raw_offset=None, ghosts=None)
+    whole = replace(pieces[0], array=mosaic, is_unwritten=mosaic.is_unwritten, raw_offset=None, ghosts=None)
+    cells = int((highs - lows).prod(axis=1).sum())
+    whole.has_overlaps = cells > math.prod(mosaic.shape) or any(piece.has_overlaps for piece in pieces)
+    return whole
