@@ -39,6 +39,9 @@ def loads(routes, values, planes, *options):
             for plane in planes:
                 file.seek(len(head) + plane * values[0].nbytes)
                 file.write(values[plane].astype(">f4" if name == "a.fits" else "<f4"))
+    status = Path("a.raw").stat()
+    if len(planes) < len(values) and (status.st_blksize > 4096 or 512 * status.st_blocks >= status.st_size):
+        pytest.skip("this file system does not tell what was never written")
     raw = "--shape", "48,48,48", "--type", "f4", "a.raw"
     others = (routes.python(*options, name) for name in ("a.bov", "a.fits"))
     return *routes.commands(*options, "a.npy"), routes.native(*options, *raw), *others

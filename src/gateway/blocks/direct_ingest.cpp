@@ -118,6 +118,9 @@ Async<wire::IngestPlan> plan_ingest(Context& context, Recovery& recovery, Layout
   plan.set_grant_lifetime_s(static_cast<uint32_t>(to_seconds(Context::kGrantLifetime)));
   plan.set_authority_pem(context.node.endpoint().credentials().authority);
   plan.set_cluster_edge(dataset->cluster_edge);
+  for (const auto& [key, holder] : context.catalog.directory().holders) {
+    if (holder.revoked()) plan.add_revoked_holders(holder.id());
+  }
   co_return plan;
 }
 

@@ -44,6 +44,7 @@ void BatchSender::begin_round(uint32_t timestep, std::shared_ptr<const VolumeSou
   require_wire(!batches.empty(), "plan");
   if (!links_) links_.emplace(plan.authority_pem(), 1 + limits_.threads / kWorkersPerLinkThread);
   while (workers_.size() < limits_.threads) workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+  renew(timestep, plan);
 
   const std::scoped_lock lock(mutex_);
   for (const wire::IngestHolder& holder : plan.holders()) holders_[holder.id()] = holder;
@@ -81,7 +82,7 @@ void BatchSender::work(const std::stop_token& stop) {
     std::optional<BatchId> batch;
     while (!stop.stop_requested() && room_.wait(lock, stop, [&] { return (batch = queue_.take()).has_value(); })) {
       room_.notify_one();  // There may be room for another.
-      send(*batch, lock);
+      send(*batch, lock, stop);
     }
   } catch (...) {
     const std::scoped_lock lock(mutex_);
@@ -91,7 +92,7 @@ void BatchSender::work(const std::stop_token& stop) {
 }
 
 // The job and its round stay where they are until its holders have answered.
-void BatchSender::send(BatchId id, std::unique_lock<std::mutex>& lock) {
+void BatchSender::send(BatchId id, std::unique_lock<std::mutex>& lock, const std::stop_token& stop) {
   Job& job = jobs_.at(id);
   const Round& round = rounds_.at(job.timestep);
   lock.unlock();
@@ -99,13 +100,23 @@ void BatchSender::send(BatchId id, std::unique_lock<std::mutex>& lock) {
   const Attachment voxels = Attachment::of(std::move(packed.voxels));
   for (const PackedBlock& block : packed.blocks) job.records.push_back(record_of(block, job.batch));
   lock.lock();
+  if (!renewed_.wait(lock, stop, [&] { return Clock::now() < may_send_until_; })) return;
   packed.put.set_grant(round.grant);
   queue_.made(id, voxels.size());
-  bytes_sent_ += job.targets.size() * voxels.size();
+  std::vector<HolderId> barred;
   for (const HolderId holder : job.targets) {
+    if (revoked_.contains(holder)) {
+      barred.push_back(holder);
+      continue;
+    }
+    bytes_sent_ += voxels.size();
     links_->put(holders_.at(holder), packed.put, voxels,
                 [this, id, holder](const std::optional<Fault>& failure) { note_answer(id, holder, failure); });
   }
+  lock.unlock();
+  for (const HolderId holder : barred)
+    note_answer(id, holder, Fault(FaultKind::unavailable, "revoked", "it is revoked"));
+  lock.lock();
 }
 
 void BatchSender::note_answer(BatchId id, HolderId holder, const std::optional<Fault>& failure) {
@@ -143,9 +154,12 @@ BatchSender::News BatchSender::collect(Time until) {
   return std::exchange(news_, {});
 }
 
-void BatchSender::renew_grant(uint32_t timestep, std::string grant) {
+void BatchSender::renew(uint32_t timestep, const wire::IngestPlan& terms) {
   const std::scoped_lock lock(mutex_);
-  if (const auto round = rounds_.find(timestep); round != rounds_.end()) round->second.grant = std::move(grant);
+  if (const auto round = rounds_.find(timestep); round != rounds_.end()) round->second.grant = terms.grant();
+  revoked_ = {terms.revoked_holders().begin(), terms.revoked_holders().end()};
+  may_send_until_ = Clock::now() + kTermsLifetime;
+  renewed_.notify_all();
 }
 
 bool BatchSender::is_short_of_work() const {

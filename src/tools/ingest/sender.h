@@ -26,6 +26,8 @@ struct WriterLimits {
 // timestep. Blocks with a holder that fails are left out, for the timestep's next round.
 class BatchSender {
  public:
+  static constexpr Duration kTermsLifetime = std::chrono::seconds(4);
+
   struct News {
     std::map<uint32_t, std::vector<wire::StoredBlock>> stored;  // By timestep: now on all three holders.
     std::set<uint32_t> ended;                                   // The timesteps whose round is over.
@@ -36,7 +38,8 @@ class BatchSender {
 
   // Sends those of the plan's blocks that lack copies. The timestep has no other round under way.
   void begin_round(uint32_t timestep, std::shared_ptr<const VolumeSource> source, const wire::IngestPlan& plan);
-  void renew_grant(uint32_t timestep, std::string grant);
+  // Sending pauses once the last plan or terms are kTermsLifetime old, since a holder may have been revoked.
+  void renew(uint32_t timestep, const wire::IngestPlan& terms);
   // The holder has this block, though it could not be recorded.
   void note_early_copy(uint32_t timestep, BlockId block, HolderId holder);
 
@@ -66,7 +69,7 @@ class BatchSender {
 
   void recall_early_copies(uint32_t timestep, std::span<Destination> destinations);
   void work(const std::stop_token& stop);
-  void send(BatchId id, std::unique_lock<std::mutex>& lock);
+  void send(BatchId id, std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
   void note_answer(BatchId id, HolderId holder, const std::optional<Fault>& failure);
   void end_job(BatchId id);
 
@@ -74,7 +77,9 @@ class BatchSender {
   const WriterLimits limits_;
 
   mutable std::mutex mutex_;  // Guards the members down to `error_`.
-  std::condition_variable_any room_, ended_;
+  std::condition_variable_any room_, ended_, renewed_;
+  Time may_send_until_;
+  std::set<HolderId> revoked_;
   UploadQueue queue_;
   std::map<HolderId, wire::IngestHolder> holders_;
   std::map<uint32_t, Round> rounds_;

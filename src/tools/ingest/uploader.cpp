@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 constexpr Duration kCommitInterval = 1s;
 constexpr size_t kMostBlocksPerCommit = 4096;
 
+constexpr Duration kRenewalInterval = BatchSender::kTermsLifetime / 3;
 constexpr int kMostFruitlessRounds = 4;
 
 // The next timestep keeps the other holders busy while the last one finishes.
@@ -84,8 +85,7 @@ void Uploader::begin_round(Timestep& timestep) {
                               "can reach the holders. The same command carries on from here.",
                               wanted.size(), timestep.progress.timestep));
     }
-    timestep.grant_half_life = from_seconds(plan.grant_lifetime_s() / 2.0);
-    timestep.renew_grant_at = Clock::now() + timestep.grant_half_life;
+    timestep.renew_at = Clock::now() + kRenewalInterval;
     timestep.is_sending = true;
     sender_.begin_round(timestep.progress.timestep, timestep.source, plan);
   }
@@ -133,9 +133,9 @@ void Uploader::take_news() {
 
 void Uploader::renew_grants() {
   for (Timestep& timestep : open_) {
-    if (!timestep.is_sending || Clock::now() <= timestep.renew_grant_at) continue;
-    timestep.renew_grant_at = Clock::now() + timestep.grant_half_life;
-    sender_.renew_grant(timestep.progress.timestep, gateway_.terms(timestep.progress.timestep).grant());
+    if (!timestep.is_sending || Clock::now() <= timestep.renew_at) continue;
+    timestep.renew_at = Clock::now() + kRenewalInterval;
+    sender_.renew(timestep.progress.timestep, gateway_.terms(timestep.progress.timestep));
   }
 }
 

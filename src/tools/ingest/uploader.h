@@ -59,8 +59,7 @@ class Uploader {
     bool is_sending = false;
     bool is_read_again = false;
     bool awaits_comparing = false;
-    Time renew_grant_at;
-    Duration grant_half_life{};
+    Time renew_at;
   };
 
   const Geometry& geometry() const { return gateway_.dataset().geometry; }
