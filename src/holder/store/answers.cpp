@@ -52,15 +52,17 @@ wire::Lacking confirm_blocks(Store& store, const wire::ConfirmBlocks& request) {
 
 wire::Lacking read_back_blocks(Store& store, const wire::ReadBackBlocks& request, const Pace& pace) {
   const Geometry geometry = from_wire(request.confirm().geometry());
+  const std::vector<BlockKey> keys = from_wire(request.confirm().blocks());
+  const std::set<BlockKey> whole = store.find_whole(keys, pace);
   const auto reads_back = [&](const BlockKey& key) {
     try {
-      return store.confirm(key, geometry, Clock::now()) && store.verify(key, pace);
+      return store.confirm(key, geometry, Clock::now()) && (whole.contains(key) || store.verify(key, pace));
     } catch (const Fault&) {
       return false;
     }
   };
   wire::Lacking lacking;
-  for (const BlockKey& key : from_wire(request.confirm().blocks())) {
+  for (const BlockKey& key : keys) {
     if (!reads_back(key)) lacking.add_blocks(key.block);
   }
   return lacking;

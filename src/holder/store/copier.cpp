@@ -78,8 +78,9 @@ Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order) {
     const wire::SourcedBlocks& set = order.wanted(n);
     std::vector<BlockKey> keys = keys_within(set.blocks(), of, geometry);
     const auto leave_out_held = [&] {
+      const std::set<BlockKey> whole = store.find_whole(keys, workers_.pace);
       std::erase_if(keys, [&](const BlockKey& key) {
-        return store.confirm(key, geometry, Clock::now()) && store.verify(key, workers_.pace);
+        return store.confirm(key, geometry, Clock::now()) && (whole.contains(key) || store.verify(key, workers_.pace));
       });
     };
     co_await workers_.read(leave_out_held);

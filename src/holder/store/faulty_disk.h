@@ -30,6 +30,7 @@ class FaultyDisk final : public Disk {
   explicit FaultyDisk(uint64_t seed = 1) : random_(seed) {}
 
   Names names;
+  int files_opened = 0;
   uint64_t reported_free_bytes = uint64_t{1} << 40;
 
   // After this many more calls that change the disk, one fails with `error`. With no error, power is cut for good.
@@ -56,6 +57,7 @@ class FaultyDisk final : public Disk {
   }
 
   std::unique_ptr<File> open(const std::string& name, OpenMode mode) override {
+    ++files_opened;
     if (mode == OpenMode::create) {
       step();
       names[name] = std::make_shared<Inode>();

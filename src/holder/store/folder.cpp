@@ -115,9 +115,12 @@ Pack::Pack(std::string name, PackTable from)
   for (const PackItem& item : table.items) offsets.push_back(offsets.back() + table.bytes(item));
 }
 
-bool Pack::is_listed_in(File& file, size_t slot) const {
+std::vector<bool> Pack::listed_in(File& file) const {
   const auto found = read_pack(name, file);
-  return found && encode(found->table) == encode(table) && found->flags[slot] == kListed;
+  std::vector<bool> listed(table.items.size());
+  if (!found || encode(found->table) != encode(table)) return listed;
+  for (size_t slot = 0; slot < listed.size(); ++slot) listed[slot] = found->flags[slot] == kListed;
+  return listed;
 }
 
 bool has_store(const std::filesystem::path& dir) {

@@ -25,8 +25,8 @@ struct Pack {
     return offsets[slot + 1] - table.bytes(table.items[slot], level);
   }
 
-  // Whether the file's table and flag would bring the item back at a start.
-  [[nodiscard]] bool is_listed_in(File& file, size_t slot) const;
+  // By slot: whether the file's table and flag would bring the item back at a start.
+  std::vector<bool> listed_in(File& file) const;
 
   const std::string name;
   const PackTable table;

@@ -104,6 +104,11 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
                 const Pace& pace) {
   if (items.size() > kMaxPackItems) throw Fault(FaultKind::too_large, "too_large", "a batch has too many blocks");
   if (!folder_.names_are_synced()) throw Fault(FaultKind::unavailable, "disk_failed", "the disk takes no writes");
+  std::vector<BlockKey> blocks;
+  for (const NewItem& item : items) {
+    if (item.item.finest == 0) blocks.push_back(ItemKey(of, item.item).as_block());
+  }
+  const std::set<BlockKey> whole = find_whole(blocks, pace);
   PackContents pack{{of, geometry}};
   for (const NewItem& item : items) {
     const ItemKey key(of, item.item);
@@ -111,7 +116,8 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
       throw Fault(FaultKind::conflict, "other_geometry", "the holder has this copy under another geometry");
     }
     // A copy that is there already is read back, since it is about to be promised again.
-    if ((key.finest > 0 || confirm(key.as_block(), geometry, now)) && verify(key, pace)) continue;
+    const bool is_listed = key.finest > 0 || confirm(key.as_block(), geometry, now);
+    if (is_listed && (whole.contains(key.as_block()) || verify(key, pace))) continue;
     pack.add(item, pace);
   }
   if (pack.table.items.empty()) return;

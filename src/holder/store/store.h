@@ -89,6 +89,8 @@ class Store {
   // Reads every level and the pack's table from the device. False if the item is absent or damaged.
   // An item for which the disk has failed this three times in a row is not listed until the next start.
   bool verify(const ItemKey& key, const Pace& pace);
+  // Those that verify() would pass, found with one sweep of each pack. It judges none of the others.
+  std::set<BlockKey> find_whole(std::span<const BlockKey> keys, const Pace& pace);
   // Those for which the disk has failed a read, and that have not been verified since.
   std::vector<ItemKey> doubtful() const;
   // How often a read has met an error, or has found its file gone.
@@ -130,6 +132,7 @@ class Store {
   bool read_pieces(const Place& place, File& file, Level level, std::span<const TilePiece> pieces, TileSet& tiles);
   bool read_all_tiles(const Place& place, File& file, Level level, TileSet& tiles);
   bool is_whole(const Place& place, File& file);
+  bool has_whole_levels(const Place& place, File& file);
   void check_twins(const std::shared_ptr<Pack>& pack);
   void discard(const ItemKey& key, const Place& place);
   void evict_regions_for(uint64_t bytes);

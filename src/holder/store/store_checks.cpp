@@ -46,6 +46,28 @@ void Store::check_twins(const std::shared_ptr<Pack>& pack) {
   }
 }
 
+std::set<BlockKey> Store::find_whole(std::span<const BlockKey> keys, const Pace& pace) {
+  std::map<std::shared_ptr<Pack>, std::map<size_t, BlockKey>> by_pack;
+  for (const BlockKey& key : keys) {
+    if (const std::optional<Place> place = index_.find(key)) by_pack[place->pack].emplace(place->slot, key);
+  }
+  std::set<BlockKey> whole;
+  for (const auto& [pack, slots] : by_pack) {
+    try {
+      const std::unique_ptr<File> file = folder_.open(*pack, OpenMode::read_direct);
+      if (!file) continue;
+      const std::vector<bool> listed = pack->listed_in(*file);
+      for (const auto& [slot, key] : slots) {
+        if (listed[slot] && has_whole_levels({pack, slot}, *file)) whole.insert(key);
+        pace();
+      }
+    } catch (const std::system_error& error) {
+      spdlog::debug("reading {} back: {}", pack->name, error.what());
+    }
+  }
+  return whole;
+}
+
 void Store::check_files() {
   const auto packs = index_.items_by_pack();
   const std::vector<std::string> names = disk().list();

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <sys/vfs.h>
 
+#include "common/protocol/convert.h"
 #include "holder/store/answers.h"
 #include "holder/store/store_fixture.h"
 
@@ -33,6 +34,20 @@ TEST_F(DeviceTest, ARepeatedPutReplacesACopyThatOnlyThePageCacheHasWhole) {
   batch.put_in(*store);
   EXPECT_EQ(store->usage().damaged_copies, 1);
   EXPECT_TRUE(store->verify(key, [] {}));
+}
+
+TEST_F(DeviceTest, ReadingBackOpensEachPackOnceAndMissesNoDamage) {
+  damage_device();
+  const SampleBatch sound({2, 3, 4, 7, 8, 9});
+  sound.put_in(*store);
+  wire::ReadBackBlocks request;
+  *request.mutable_confirm()->mutable_geometry() = to_wire(kSampleGeometry);
+  for (const BlockKey& block : sound.keys) add_key(*request.mutable_confirm()->mutable_blocks(), block);
+  const int opened = disk->files_opened;
+  EXPECT_THAT(read_back_blocks(*store, request, [] {}).blocks(), testing::IsEmpty());
+  EXPECT_EQ(disk->files_opened, opened + 1);
+  add_key(*request.mutable_confirm()->mutable_blocks(), key);
+  EXPECT_THAT(read_back_blocks(*store, request, [] {}).blocks(), testing::ElementsAre(key.block));
 }
 
 TEST_F(DeviceTest, TheInventoryNamesADatasetThatHasOnlyDamagedCopies) {

@@ -259,7 +259,11 @@ uint64_t Store::bytes_of(const ItemKey& key, Level finest, Level coarsest) const
 }
 
 bool Store::is_whole(const Place& place, File& file) {
-  bool whole = place.pack->is_listed_in(file, place.slot);
+  return place.pack->listed_in(file)[place.slot] && has_whole_levels(place, file);
+}
+
+bool Store::has_whole_levels(const Place& place, File& file) {
+  bool whole = true;
   for (Level level = place.item().finest; whole && level < kLevels; ++level) {
     std::string bytes;
     std::vector<float> values(place.pack->table.tiled ? 0 : place.box(level).count());
