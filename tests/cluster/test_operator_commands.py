@@ -104,3 +104,18 @@ def test_installing_takes_the_sites_own_changes_and_settings_that_are_defaults(
     site.secrets = site.folder / "another"
     site.keys("init", "--hosts", site.hosts)
     assert "systemctl restart dlvr@gateway" in site.install(site.host(0))
+
+
+def test_a_renewal_removes_only_what_it_has_issued(site: Site) -> None:
+    lines = site.line(0, "catalog") + site.line(1, "gateway") + site.line(2, "holder")
+    site.hosts.write_text(lines + site.line(3, "holder") + site.line(4, "gateway"))
+    site.keys("init", "--hosts", site.hosts)
+    machines = [site.secrets / "machines" / site.host(number) for number in range(5)]
+    (machines[3] / "data").mkdir()
+    kept = machines[2] / "holder/node.limits", machines[3] / "data/identity"
+    for file in kept:
+        file.touch()
+    site.hosts.write_text(lines)
+    assert "3 nodes on 3 machines" in site.keys("renew", "--hosts", site.hosts).stdout
+    assert all(file.exists() for file in kept)
+    assert list(machines[3].iterdir()) == [machines[3] / "data"] and not machines[4].exists()

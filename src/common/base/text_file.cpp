@@ -19,8 +19,9 @@ Fault file_fault(const char* verb, const std::filesystem::path& file) {
   return {FaultKind::bad_input, "bad_file", fmt::format("cannot {} {}: {}", verb, file.string(), std::strerror(errno))};
 }
 
-void flush(const std::filesystem::path& file, int (*how)(int descriptor)) {
+void flush(const std::filesystem::path& file, int (*how)(int descriptor), bool may_be_gone = false) {
   const int descriptor = open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0 && errno == ENOENT && may_be_gone) return;
   if (descriptor < 0) throw file_fault("open", file);
   const bool flushed = how(descriptor) == 0;
   close(descriptor);
@@ -56,9 +57,9 @@ void sync_folder(const std::filesystem::path& folder) {
   std::vector<std::filesystem::path> paths(std::filesystem::recursive_directory_iterator(folder), {});
   // Starting every write first lets thousands of files share one commit of the journal.
   for (const auto& path : paths)
-    flush(path, [](int file) { return sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE); });
-  paths.insert(paths.end(), {folder, folder / ".."});
-  for (const auto& path : paths) flush(path, fsync);
+    flush(path, [](int file) { return sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE); }, /*may_be_gone=*/true);
+  for (const auto& path : paths) flush(path, fsync, /*may_be_gone=*/true);
+  for (const auto& path : {folder, folder / ".."}) flush(path, fsync);
 }
 
 }  // namespace dlvr

@@ -208,6 +208,25 @@ std::string install_script(const Keyring& keyring, const std::vector<ListedNode>
   return script.replace(script.find(kRolesMark), kRolesMark.size(), fmt::format("{}", fmt::join(roles, " ")));
 }
 
+// Nodes may run in place, with their data and their owners' limits beside their keys.
+void remove_issued(const fs::path& machines) {
+  if (!fs::exists(machines)) return;
+  std::error_code is_in_use;
+  for (const fs::path& machine : std::vector<fs::path>(fs::directory_iterator(machines), {})) {
+    if (!fs::is_directory(machine)) continue;
+    for (const Role role : {Role::holder, Role::gateway, Role::catalog}) {
+      const fs::path node = machine / to_string(role), keys = node / "keys";
+      for (const CredentialFiles& files : {CredentialFiles::of_cluster(keys), CredentialFiles::of_catalog(keys)}) {
+        for (const fs::path& file : {files.authority, files.certificate, files.key}) fs::remove(file);
+      }
+      for (const fs::path& file : {keys / kAdminToken, node / "node.toml"}) fs::remove(file);
+      for (const fs::path& folder : {keys, node}) fs::remove(folder, is_in_use);
+    }
+    for (const char* name : {"install", kPackage}) fs::remove(machine / name);
+    fs::remove(machine, is_in_use);
+  }
+}
+
 SiteOptions hosts_in(const std::vector<ListedNode>& nodes) {
   SiteOptions options;
   for (const ListedNode& node : nodes) {
@@ -308,10 +327,10 @@ IssuedFleet issue_fleet(const fs::path& site, const FleetOptions& options) {
   if (!options.package.empty()) write_private_text(package, read_text(options.package));
   IssuedFleet issued{
       .folder = site / "machines", .has_new_authority = follow_terms(site, shared, keyring), .nodes = nodes.size()};
-  fs::remove_all(issued.folder);
+  remove_issued(issued.folder);
   for (size_t n = 0; n < nodes.size(); ++n) {
     const fs::path machine = issued.folder / nodes[n].host, out = machine / to_string(configs[n].role);
-    if (fs::create_directories(machine)) {
+    if (!fs::exists(machine / "install")) {
       ++issued.machines;
       write_private_text(machine / "install", install_script(keyring, nodes, nodes[n].host));
       fs::permissions(machine / "install", fs::perms::owner_all);
