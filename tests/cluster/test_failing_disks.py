@@ -32,6 +32,13 @@ def health_of(holder: Node) -> str:
 def test_a_holder_whose_disk_fails_is_repaired_around(start_cluster: StartCluster, fault: str, complaint: str) -> None:
     cluster = start_cluster("--set", "repair_grace_s=1", *OFTEN, *NO_REGIONS)
     noise = Noise(cluster).put_all()
+
+    def has_no_spares() -> bool:
+        repair = status_of(cluster)["repair"]
+        is_calm = repair["current"] and not repair["copies_to_make"] + repair["copies_to_move"]
+        return is_calm and len(files(cluster.holders, ".blocks")) == 3 * len(noise.blocks)
+
+    wait_for(has_no_spares, "fourth copies to go, which even a failing disk may drop")
     sick, *others = noise.holders(0)
     sick.pause()
     spoiled = packs(sick)

@@ -7,6 +7,7 @@ import time
 from harness import Cluster, Json, Node, StartCluster, dlvr, wait_for
 from test_disks import flip_bits
 from test_failing_disks import NO_REGIONS, packs
+from test_status import shorten_certificate
 from uploads import Noise, block_bytes_on, status_of
 
 
@@ -76,3 +77,29 @@ def test_a_field_leaves_a_holder_that_has_no_room_for_those_beside_it(start_clus
     speed = field_beside(density, "speed")
     wait_for(lambda: lie_together(density, speed) and block_bytes_on(small) == 0, "the first field to move")
     density.assert_reads_back()
+
+
+def test_a_dead_holder_is_drained_while_another_sleeps(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REGIONS)
+    homes = Noise(cluster, side=1).put_all().holders(0)
+    dead = next(holder for holder in cluster.holders if holder not in homes and holder.group != homes[0].group)
+    dlvr("lend", "--config", homes[0].config_file, "--part-time")
+    wait_for(lambda: entry_of(cluster, homes[0])["part_time"], "the owner's word")
+    for holder in homes[0], dead:
+        holder.kill()
+    dlvr("drain", "--dir", cluster.dir, dead.id, timeout_s=90)
+    assert cluster.revoked() == [dead.id]
+
+
+def test_the_certificate_of_a_holder_that_is_off_still_counts(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    holder, gateway = cluster.holders[0], cluster.gateways[0]
+    wait_for(lambda: "joined through" in holder.log.read_text(), "its first join")
+    holder.kill()
+    joins = holder.log.read_text().count("joined through")
+    shorten_certificate(cluster, holder, 5)
+    holder.restart()
+    wait_for(lambda: holder.log.read_text().count("joined through") > joins, "it to join again")
+    holder.kill()
+    gateway.restart()
+    wait_for(lambda: gateway.metrics()["dlvr_certificate_seconds_left"] <= 5 * 24 * 3600, "the alert")

@@ -16,8 +16,14 @@ template <class Visit>
 void for_each_expiry(const Context& context, Visit visit) {
   for (const auto& [member, expires_s] : context.room.certificate_expiries()) visit(member, expires_s);
   visit(context.node.config().name, context.certificate_expiry);
+  const auto& holders = context.catalog.directory().holders;
   for (const auto& [id, member] : context.roster.members()) {
-    if (member.link->connection) visit(member.link->name, member.link->connection->peer().expires_s);
+    const std::string& name = member.link->name;
+    if (member.link->connection) {
+      visit(name, member.link->connection->peer().expires_s);
+    } else if (const auto record = holders.find(name); record != holders.end() && !member.revoked) {
+      if (const int64_t expires_s = record->second.certificate_expires_s()) visit(name, expires_s);
+    }
   }
 }
 

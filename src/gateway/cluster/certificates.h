@@ -10,7 +10,7 @@ namespace dlvr {
 // When the first of a gateway's certificates expires, in seconds since 1970.
 int64_t own_certificate_expiry(const NodeConfig& config);
 
-// When the certificates of this gateway, and of the holders and catalog members that it reaches, expire. By name, or
+// When the certificates of this gateway, the holders, and the catalog members that it reaches, expire. By name, or
 // for a member by address, in seconds since 1970.
 std::map<std::string, int64_t> certificate_expiries(const Context& context);
 

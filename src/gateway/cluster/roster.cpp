@@ -252,16 +252,19 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
   if (address.empty()) address = HostPort{request.from->peer_host(), 0}.to_string();
   require_wire(address.size() <= kMaxAddressLength, "address");
   HostPort::parse(address);
+  bool is_current = false;
   const auto is_recorded = [&] {
     const auto found = catalog_.directory().holders.find(peer.name);
     if (found == catalog_.directory().holders.end()) return false;
     if (found->second.group() != peer.group) {
       throw Fault(FaultKind::conflict, "other_group", "a holder cannot change its group: give it a new name");
     }
-    return found->second.address() == address && found->second.part_time() == request.message.part_time();
+    return found->second.address() == address && found->second.part_time() == request.message.part_time() &&
+           (!is_current || found->second.certificate_expires_s() == peer.expires_s);
   };
   const std::function plan = [this](const Directory& directory, Txn& txn) { record_joins(directory, txn); };
-  std::ignore = co_await catalog_.try_catch_up();  // A holder that is on record may return without the catalog.
+  const Freshness freshness = co_await catalog_.try_catch_up();
+  is_current = freshness == Freshness::current;  // A holder that is on record may return without the catalog.
   if (catalog_.was_replaced()) throw Etcd::restored();
   if (!is_recorded() && catalog_.directory().holders.contains(peer.name)) {
     co_await require_no_namesake(*this, catalog_.directory().holders.at(peer.name).id(), request.message.run(),
@@ -275,6 +278,7 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
     joining.set_group(peer.group);
     joining.set_address(address);
     joining.set_speed(request.message.speed());
+    joining.set_certificate_expires_s(peer.expires_s);
     joining.set_part_time(request.message.part_time());
     try {
       co_await catalog_.edit(plan);
@@ -295,7 +299,8 @@ void Roster::record_joins(const Directory& directory, Txn& txn) {
     if (known == directory.holders.end()) {
       record.set_id(next_id++);
     } else if (known->second.group() == record.group() &&
-               (known->second.address() != record.address() || known->second.part_time() != record.part_time())) {
+               (known->second.address() != record.address() || known->second.part_time() != record.part_time() ||
+                known->second.certificate_expires_s() != record.certificate_expires_s())) {
       const record::Holder changed = std::exchange(record, known->second);
       record.MergeFrom(changed);
       record.set_part_time(changed.part_time());

@@ -68,10 +68,9 @@ Async<DrainProgress> check_absent(Context& context, const Roster::Member& member
   }
   const RepairStatus repair = co_await repair_status(context);
   if (!repair.current) co_return DrainProgress{.remark = "it is down"};
-  if (repair.blocks_short > 0) {
+  if (const uint64_t in_need = repair.blocks_short - repair.blocks_short_for_now; in_need > 0) {
     co_return DrainProgress{
-        .remark =
-            fmt::format("it is down, and may have one of the {} blocks that are short of copies", repair.blocks_short)};
+        .remark = fmt::format("it is down, and may have one of the {} blocks that are short of copies", in_need)};
   }
   co_return DrainProgress{.done = true,
                           .remark = "it is down, so its disk was not searched for blocks that are on no record"};
