@@ -118,11 +118,11 @@ class Reducer {
       datasets_.push_back(co_await find_same_dataset(context_, name, id, last));
     }
     if (timesteps_.empty()) {
-      for (const DatasetPtr& dataset : datasets_) {
-        co_await context_.catalog.load(dataset->id);
-        const std::vector<uint32_t> ready = context_.catalog.replica().ready_timesteps(dataset->id);
-        if (dataset == datasets_[0]) timesteps_ = ready;
-        std::erase_if(timesteps_, [&](uint32_t timestep) { return !std::ranges::binary_search(ready, timestep); });
+      co_await find_ready_timesteps();
+      // Memory can vouch only for timestep 0 being the first.
+      if (!request_.is_series && (timesteps_.empty() || timesteps_[0] > 0)) {
+        co_await context_.require_current();
+        co_await find_ready_timesteps();
       }
       if (timesteps_.empty() || !request_.is_series) timesteps_.resize(1);
       // Some may have been appended meanwhile, and their times are needed.
@@ -135,6 +135,15 @@ class Reducer {
       for (const DatasetPtr& dataset : datasets_) co_await saved_timestep(context_, dataset, timestep);
       co_await hooks_.tick(0);
       co_await slice.yield_if_spent();
+    }
+  }
+
+  Async<> find_ready_timesteps() {
+    for (const DatasetPtr& dataset : datasets_) {
+      co_await context_.catalog.load(dataset->id);
+      const std::vector<uint32_t> ready = context_.catalog.replica().ready_timesteps(dataset->id);
+      if (dataset == datasets_[0]) timesteps_ = ready;
+      std::erase_if(timesteps_, [&](uint32_t timestep) { return !std::ranges::binary_search(ready, timestep); });
     }
   }
 

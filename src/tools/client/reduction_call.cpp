@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/base/fault.h"
+#include "common/http/from_memory.h"
 
 namespace dlvr {
 namespace {
@@ -51,6 +52,8 @@ void call_with_progress(Client& client, const std::string& path, Json& request,
     if (line.at("status") == "running") {
       progress(line.at("done"));
     } else if (line.at("status") == "refused") {
+      if (const std::string reason = line.at("reason"); is_for_want_of_catalog(reason))
+        throw Fault(FaultKind::unavailable, reason, line.at("message"));  // So the next gateway is asked.
       refusal = {line.at("http_status"), std::string(text)};
     } else if (!is_whole) {
       is_whole = take(line);
