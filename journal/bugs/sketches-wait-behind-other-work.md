@@ -11,6 +11,7 @@
 | A sketch of a few milliseconds waited 150 ms or more on one holder. Its second try was over the budget of a fifth of itself, or was not sent as it could not be *counted* on. | Small sketches are repeated freely, and others up to half. Any try that may be in time is sent. Other sketches avoid that holder until it reports again. |
 | A sketch with little time to spare had more rays than it needed, and no twin on a busy fleet. | With under 0.5 s to spare it has the fewest rays, and a small one goes to two groups. |
 | A heavy sketch with a long limit waited behind others' detail until its last 0.85 s. | It becomes urgent while four times its own work is left, up to 5 s. |
+| Second tries shun the groups that are late. A sketch that was late in all was repeated in the last one alone, or not at all. | A sketch that is late in three groups shuns none. |
 | Translucent surfaces were forecast as if rays ended on them, and a new style began with the rates of all, mostly plain volumes. | The forecast allows for that. Each kind of figure has its own rates, which begin at 1.5. |
 | A frame of 100 ms with no sketch after 140 ms drew on for 30 more. | It is refused at the last moment for that. |
 

@@ -232,7 +232,8 @@ bool Pass::recover(SlotId id, Time now) {
 }
 
 // Its holders, but for those that have handed it back, unless it has become urgent since. The groups that have these
-// stripes in hand come last, since a whole group may have stalled.
+// stripes in hand come last, since a whole group may have stalled. A sketch that is late in many has met load, and
+// needs them all.
 std::vector<Drawer> Pass::willing(DrawingId id, StripeMask stripes, Priority priority) const {
   const Drawing& drawing = dispatcher_.drawing(id);
   std::vector<Drawer> drawers = dispatcher_.candidates(id);
@@ -245,13 +246,17 @@ std::vector<Drawer> Pass::willing(DrawingId id, StripeMask stripes, Priority pri
       leave_out(failure.holder, failure.priority);
   }
   const std::vector<HolderModel>& holders = frame_.fleet.holders();
+  std::vector<size_t> late_groups;
   for (const size_t n : drawing.attempts) {
     const Attempt& attempt = dispatcher_.attempts()[n];
     if (!(attempt.owed & stripes)) continue;
     leave_out(attempt.holder, attempt.priority);
-    const auto is_beside = [&](const Drawer& one) {
-      return holders[one.holder].group == holders[attempt.holder].group;
-    };
+    if (const size_t group = holders[attempt.holder].group; std::ranges::count(late_groups, group) == 0)
+      late_groups.push_back(group);
+  }
+  if (terms_.is_sketch && late_groups.size() >= kCopies) return drawers;
+  for (const size_t group : late_groups) {
+    const auto is_beside = [&](const Drawer& one) { return holders[one.holder].group == group; };
     if (!std::ranges::all_of(drawers, is_beside)) std::erase_if(drawers, is_beside);
   }
   return drawers;

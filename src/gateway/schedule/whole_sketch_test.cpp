@@ -69,6 +69,24 @@ TEST_F(WholeSketch, ASketchThatWaitsBehindDetailPassesItWhileThereIsTime) {
   EXPECT_THAT(run_to_end(script).levels, Not(Contains(kMissing)));
 }
 
+TEST_F(WholeSketch, ASketchThatIsLateInEveryGroupIsNotRepeatedInOneAlone) {
+  add_test_holders(scheduler.fleet(), 1e5);
+  for (HolderId id = 0; id < kTestHolders; ++id) {
+    scheduler.fleet().set_group(id, std::to_string(id));
+    scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), id);
+  }
+  Ranking ranking = made_up_ranking(timestep.facts->geometry, 64, 1);
+  for (RankedBlock& block : ranking) block.effort.back() = 1e4;
+  ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
+  request(std::nullopt, 12'000);
+  run_for(9s, none_answers);
+  std::set<HolderId> hurried;
+  for (const SentTask& task : sent) {
+    if (task.task.priority == Priority::urgent) hurried.insert(task.holder);
+  }
+  EXPECT_GT(hurried.size(), kTestHolders / 2);
+}
+
 TEST_F(WholeSketch, AFrameWhoseLimitPassesWithNoSketchIsRefusedWhileThatIsAllowed) {
   request(std::nullopt, 100);
   run_for(300ms, none_answers);
