@@ -17,6 +17,14 @@
 
 **Wrong guess.** That forecasts of effort were the main cause. Most sketches with holes had taken 0.5 to 1.5 times theirs.
 
+Each row is one run of the same seed, on six cores of a machine whose load average was 100 to 240, with `holder.yields` off. So small differences mean nothing.
+
+| build | final frames | with holes | refused for time |
+|---|---|---|---|
+| 0.4.0 | 293 | 52 | 181 |
+| all but the rule on groups | 346 | 23 | 143 |
+| all of these | 343 | 15 | 165 |
+
 **Cost.** Short frames on a loaded fleet fall back to a coarser sketch. Each row is one simulated run, with no frame refused or holed before or after.
 
 | holders, limit | worst 5%, before and after | median | share of second tries |
