@@ -13,13 +13,14 @@ from urllib.parse import quote
 from .backoff import is_over_limit
 from .errors import DlvrError, Late, Refused, Unreachable
 from .figures import figure
-from .frame import Frame, Json, vetted
+from .frame import Frame, Json, vetted, warn_of_other_data
 from .gateways import Gateways, Timing, dataset_path, to_json
 from .link import LinkGauge
 from .local import read_cluster
 from .projections import Projection
 from .quantities import units_of
 from .race import Race, backoff_for, complete_request, with_every_ray
+from .redrawing import check_if_recoloured
 from .reduction_call import ShareDone, call_derivation
 from .reductions import Reductions
 from .series import as_stated, as_volumes, describe, describe_appended
@@ -79,9 +80,9 @@ class Client(Reductions):
     def resolve(self, request: str | Json | Frame, /, **options: Any) -> Json:
         """The request with the gateway's automatic choices written in. It gives the same look at every timestep."""
         complete = complete_request(request, options)
-        return dict(
-            self._gateways.call("POST", "/v1/resolve", complete, limit_s=complete["limit_ms"] / 1000)["shorthand"]
-        )
+        answer = self._gateways.call("POST", "/v1/resolve", complete, limit_s=complete["limit_ms"] / 1000)
+        warn_of_other_data(answer, request, stacklevel=3)
+        return dict(answer["shorthand"])
 
     def preset(self, file: str | os.PathLike[str], name: str = "", *, keep_range: bool = False) -> Json:
         """A `transfer` with the colours, and any opacities, of a preset that ParaView has exported as JSON or XML.
@@ -101,6 +102,7 @@ class Client(Reductions):
         The limit begins once the link has been measured, which the first frame needs.
         """
         complete = json.loads(to_json(complete_request(request, options)))
+        check_if_recoloured(self._gateways, request, complete)
         if self._gauge.dialling_s() <= _MOST_DIALLING_SHARE * complete["limit_ms"] / 1000:
             self._gateways.close(_BRIEF_IDLE_S)
         lost_s, backoff = self._gauge.prepare(complete), backoff_for(request, options)

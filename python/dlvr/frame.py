@@ -165,18 +165,28 @@ def shorthand_of(manifest: Json) -> Json:
     return dict(manifest["request"] | manifest.get("shorthand", {}))
 
 
-def _has_other_data(frame: Frame, saved: Json) -> bool:
-    """Asking for another dataset or timestep is no surprise. The frames of 0.2.0 do not identify their data."""
-    is_same_name = all(frame.request[key] == saved["request"][key] for key in ("dataset", "timestep"))
-    return is_same_name and "data" in saved and frame.manifest.get("data") != saved["data"]
+def colour_dataset(request: Json) -> str | None:
+    colours = request.get("colour_by")
+    return colours.get("dataset") if isinstance(colours, dict) else colours
+
+
+def warn_of_other_data(answer: Json, asked: str | Json | Frame, stacklevel: int) -> None:
+    """Asking for other datasets or another timestep is no surprise. The frames of 0.2.0 do not identify their data."""
+    saved = saved_manifest(asked)
+    if not saved or "data" not in saved or answer.get("data") in (None, saved["data"]):
+        return
+    now, then = ((r["dataset"], r["timestep"], colour_dataset(r)) for r in (answer["request"], saved["request"]))
+    if now == then:
+        dataset, timestep, colours = now
+        where = f"timestep {timestep} of {dataset}" + (f" or {colours}" if colours else "")
+        message = f"{where} now has other data ({answer['data']}) than the saved frame ({saved['data']})"
+        warnings.warn(message, OtherDataWarning, stacklevel=stacklevel)
 
 
 def vetted(frame: Frame, asked: str | Json | Frame) -> Frame:
     """Raises if a frame lacks the full detail that was asked for. Warns the caller's caller of holes and other data."""
-    if frame.final and (saved := saved_manifest(asked)) and _has_other_data(frame, saved):
-        where = f"timestep {frame.request['timestep']} of {frame.request['dataset']}"
-        message = f"{where} now has other data ({frame.manifest.get('data')}) than the saved frame ({saved['data']})"
-        warnings.warn(message, OtherDataWarning, stacklevel=3)
+    if frame.final:
+        warn_of_other_data(frame.manifest, asked, stacklevel=4)
     if frame.final and frame.request.get("full_detail") and not frame.is_full_detail:
         raise NotFullDetail(frame)
     if MISSING in frame.levels:

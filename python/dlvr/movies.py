@@ -20,7 +20,7 @@ from .client import Client
 from .drafts import draft_folder, replacing, require_writable
 from .errors import DlvrError
 from .figures import labelled, on_white
-from .frame import Frame, Json, saved_manifest
+from .frame import Frame, Json, colour_dataset, saved_manifest
 from .keyframes import Keyframes
 from .palette import with_one_palette
 from .provenance import packed
@@ -44,20 +44,43 @@ _MP4_OPTIONS = (
 _SHORTEST_DELAY_MS = 20
 
 
-def _movie_request(request: str | Json | Frame, options: Json) -> Json:
+def _movie_request(client: Client, request: str | Json | Frame, options: Json) -> Json:
     """Under a time limit, the detail would flicker from frame to frame."""
+    if saved_manifest(request):
+        client.resolve(request, **options)  # It warns if the data has been replaced.
     if stated_keys(request, options) & {"limit_ms", "full_detail"}:
         return complete_request(request, with_every_ray(request, options))
     return complete_request(request, options | {"full_detail": True})
 
 
+def _sampled(steps: list[int]) -> list[int]:
+    count = min(len(steps), _SAMPLED_TIMESTEPS)
+    return [int(steps[-1 - n * (len(steps) - 1) // max(count - 1, 1)]) for n in range(count)]
+
+
+def _first_look(client: Client, given: Json, keyframes: list[Json | Frame]) -> Json:
+    """The gateway's choices suit the first keyframe's view, and all the timesteps that the movie passes."""
+    if isinstance(keyframes[0], Frame) or saved_manifest(keyframes[0]):
+        return client.resolve(given)
+    given = complete_request({"request": given}, keyframes[0])
+    look = client.resolve(given)
+    manifests = (saved_manifest(keyframe) or {"request": keyframe} for keyframe in keyframes)
+    named = [manifest["request"].get("timestep", look["timestep"]) for manifest in manifests]
+    steps = [step for step in client.dataset(look["dataset"])["ready"] if min(named) <= step <= max(named)]
+    if len(steps) < 2 or "for_timesteps" in given:
+        return look
+    return client.resolve(given, timestep=look["timestep"], for_timesteps=_sampled(steps))
+
+
 def _frames_of(client: Client, look: Json, changes: Iterable[Json]) -> Iterator[Frame]:
-    ids = set()
+    first = None
     for change in changes:
         frame = Backoff().run(partial(client.render, look, **change))  # A movie can wait, whatever its frames' limit.
-        ids.add(frame.manifest.get("dataset_id"))
-        if len(ids) > 1:
-            raise DlvrError(f"{frame.request['dataset']} has been deleted and made again since the first frame")
+        first = first or frame.manifest
+        for key in "dataset_id", "colour_dataset_id":
+            if frame.manifest.get(key) != first.get(key):
+                name = frame.request["dataset"] if key == "dataset_id" else colour_dataset(frame.request)
+                raise DlvrError(f"{name} has been deleted and made again since the first frame")
         yield frame
 
 
@@ -66,7 +89,7 @@ def orbit(client: Client, request: str | Json | Frame, /, frames: int = 72, **op
 
     Its frames have full detail, unless limit_ms or full_detail is given.
     """
-    look = client.resolve(_movie_request(request, options))
+    look = client.resolve(_movie_request(client, request, options))
     camera = look["camera"]
     if "azimuth_deg" not in camera:
         raise ValueError("an orbit's camera has azimuth_deg, elevation_deg, zoom and focus, not a position")
@@ -81,11 +104,10 @@ def time_sweep(
 
     Its frames have full detail, unless limit_ms or full_detail is given.
     """
-    given = _movie_request(request, options)
+    given = _movie_request(client, request, options)
     steps = list(client.dataset(given["dataset"])["ready"] if timesteps is None else timesteps)
     if steps and "timestep" not in given:
-        count = min(len(steps), _SAMPLED_TIMESTEPS)
-        given["for_timesteps"] = [int(steps[-1 - n * (len(steps) - 1) // max(count - 1, 1)]) for n in range(count)]
+        given["for_timesteps"] = _sampled(steps)
     look = client.resolve(given)
     yield from _frames_of(client, look, ({"timestep": timestep} for timestep in steps))
 
@@ -107,7 +129,8 @@ def keyframed(
     """
     if len(keyframes) < 2 or any(number != int(number) for number in keyframes):
         raise ValueError("give two or more keyframes, each under the number of its frame")
-    look, looks = client.resolve(_movie_request(request, options)), {}
+    look = _first_look(client, _movie_request(client, request, options), [keyframes[n] for n in sorted(keyframes)])
+    looks: dict[int, Json] = {}
     shared = {key: look.get(key) for key in ("width", "height", "limit_ms", "full_detail", "every_ray")}
     for number in sorted(keyframes):
         keyframe, before = keyframes[number], look["camera"].get("azimuth_deg")
@@ -115,7 +138,7 @@ def keyframed(
             look = client.resolve(keyframe, **shared)
             if before is not None and (angle := look["camera"].get("azimuth_deg")) is not None:
                 look["camera"]["azimuth_deg"] -= 360 * round((angle - before) / 360)
-        else:
+        elif looks:
             look = client.resolve({"request": look}, **keyframe)
         looks[int(number)] = look
     dataset = client.dataset(look["dataset"])
@@ -192,7 +215,7 @@ def _picture_of(frame: Picture) -> Image.Image:
         return frame
     if hasattr(frame, "image"):
         return on_white(Image.fromarray(frame.image))
-    return Image.open(io.BytesIO(_png_of(frame, compress_level=0))).convert("RGB")
+    return on_white(Image.open(io.BytesIO(_png_of(frame, compress_level=0))))
 
 
 def _timed(frames: Iterable[Picture], fps: float, tick_ms: int) -> Iterator[tuple[Image.Image, int]]:
@@ -213,6 +236,7 @@ def _encode_with_ffmpeg(frames: Iterable[Picture], path: Path, fps: float) -> No
     command += [*_MP4_OPTIONS.split(), f"file:{path}"]
     with subprocess.Popen(command, stdin=subprocess.PIPE) as ffmpeg:
         assert ffmpeg.stdin
-        ffmpeg.stdin.writelines(_png_of(frame, compress_level=0) for frame in frames)
+        for frame in frames:
+            _picture_of(frame).save(ffmpeg.stdin, "png", compress_level=0)
     if ffmpeg.returncode:
         raise DlvrError(f"ffmpeg could not write {path.name}")

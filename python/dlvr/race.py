@@ -13,6 +13,7 @@ from .colormaps import with_listed_colours
 from .errors import BadSetup, DlvrError, Late, Refused
 from .frame import Frame, Json, saved_manifest, shorthand_of
 from .gateways import Gateways, Hangup, patience_for, to_json
+from .redrawing import changed
 
 USUAL_LIMIT_MS = 2000
 SHORTEST_LIMIT_MS = 100
@@ -47,8 +48,7 @@ def complete_request(request: str | Json | Frame, options: Json) -> Json:
     if saved := saved_manifest(request):
         base = shorthand_of(saved)
         base.pop("allow_smaller", None)
-        if changes := {part: options[part] for part in ("camera", "transfer") if options.get(part)}:
-            options = {key: value for key, value in options.items() if key not in changes} | {"changes": changes}
+        options = changed(base, options)
     elif isinstance(request, dict):
         base = _with_listed_colours(request)
     else:

@@ -22,6 +22,7 @@ from .forking import ForkSafe
 from .frame import Frame, Json, vetted
 from .gateways import USUAL_TIMEOUT_S, Gateways, not_a_gateway, shut_down, to_json, unreachable
 from .race import Race, backoff_for, complete_request
+from .redrawing import check_if_recoloured
 
 # With a timeout, the listening thread waits outside OpenSSL, which another thread enters to send.
 _LONGEST_SILENCE_S = 3600
@@ -74,6 +75,7 @@ class Stream(ForkSafe):
         The iterator raises Refused or Late, and just stops once a newer request has been sent.
         """
         complete, backoff = json.loads(to_json(complete_request(request, options))), backoff_for(request, options)
+        check_if_recoloured(self._gateways, request, complete)
         with self._lock:
             return self._frames_of(self._send(complete), request, complete, backoff)
 

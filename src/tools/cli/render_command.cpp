@@ -6,6 +6,7 @@
 #include "tools/client/client.h"
 #include "tools/client/files.h"
 #include "tools/client/frame_report.h"
+#include "tools/verify/cluster_source.h"
 
 namespace dlvr {
 namespace {
@@ -53,6 +54,11 @@ void fill_surfaces(Json& surfaces, const Json& fill) {
   }
 }
 
+std::string colours_of(const Json& request) {
+  const Json colours = request.value("colour_by", Json());
+  return colours.is_string() ? colours.get<std::string>() : colours.is_object() ? colours.value("dataset", "") : "";
+}
+
 Json build_request(const RenderOptions& options, FrameRequest& saved) {
   Json request = read_request(options.input, saved), changes = changes_of(options);
   if (!JsonField(request).find("dataset") && !changes.contains("dataset")) {
@@ -66,7 +72,8 @@ Json build_request(const RenderOptions& options, FrameRequest& saved) {
   }
   if (changes.contains("full_detail")) changes.emplace("limit_ms", kMaxLimitMs);
   // Another field needs a range of its own.
-  if (changes.contains("/colour_by/dataset"_json_pointer)) request.erase("colour_by");
+  if (changes.contains("/colour_by/dataset"_json_pointer) && colours_of(changes) != colours_of(request))
+    request.erase("colour_by");
   const Json fill = changes.value("fill", Json());
   changes.erase("fill");
   request.merge_patch(changes);
@@ -82,6 +89,19 @@ Json build_request(const RenderOptions& options, FrameRequest& saved) {
   throw CLI::RuntimeError(exit_code);
 }
 
+// Asking for another dataset or timestep is no surprise. A frame has one identity for its two fields, so if it has
+// other colours only the gateway can tell, unless the saved frame's have gone.
+bool is_of_other_data(const Access& access, const FrameRequest& drawn, const FrameRequest& saved) {
+  if (saved.dataset != drawn.dataset || saved.timestep != drawn.timestep || saved.data.empty()) return false;
+  if (colours_of(to_json(saved)) == colours_of(to_json(drawn))) return saved.data != drawn.data;
+  try {
+    return has_other_data(access, saved);
+  } catch (const Fault& fault) {
+    if (!std::string_view(fault.what()).starts_with("colour_by")) throw;
+    return false;
+  }
+}
+
 void render(const RenderOptions& options) {
   FrameRequest saved;
   const Json request = build_request(options, saved);
@@ -94,10 +114,11 @@ void render(const RenderOptions& options) {
   const auto took_ms = std::chrono::round<std::chrono::milliseconds>(Clock::now() - start).count();
   const FrameReport report(manifest_of(png));
   fmt::print(stderr, "{}", report.warning());
-  const bool has_other_data = report.has_other_data_than(saved);
+  const bool has_other_data = is_of_other_data(options.cluster.access(), report.request, saved);
   if (has_other_data) {
-    fmt::print(stderr, "warning: timestep {} of {} now has other data than {} shows\n", saved.timestep, saved.dataset,
-               options.input.string());
+    const std::string colours = colours_of(to_json(saved));
+    fmt::print(stderr, "warning: timestep {} of {}{} now has other data than {} shows\n", saved.timestep, saved.dataset,
+               colours.empty() ? "" : " or " + colours, options.input.string());
   }
   if (report.request.full_detail && !report.is_full_detail()) {
     const auto message =

@@ -14,11 +14,6 @@ FrameReport::FrameReport(const Manifest& manifest)
   for (const Event& event : manifest.events) ++(event.kind == EventKind::timeout ? timeouts : failures);
 }
 
-bool FrameReport::has_other_data_than(const FrameRequest& saved) const {
-  return saved.dataset == request.dataset && saved.timestep == request.timestep && !saved.data.empty() &&
-         saved.data != request.data;
-}
-
 std::string FrameReport::levels_text() const {
   std::vector<std::string> parts;
   const auto add = [&](const std::string& name, size_t count) {

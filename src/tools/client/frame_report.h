@@ -13,8 +13,6 @@ struct FrameReport {
   explicit FrameReport(const Manifest& manifest);
 
   bool is_full_detail() const { return at_level[0] == visible && rays == request.view.pixels(); }
-  // Asking for another dataset or timestep is no surprise, and does not count.
-  bool has_other_data_than(const FrameRequest& saved) const;
 
   // Such as "level 0: 12 (3%), level 1: ...".
   std::string levels_text() const;
