@@ -45,7 +45,7 @@ export const untilLate = (askedAt, limitMs) => askedAt + limitMs + GRACE_MS - RE
  * What a gateway is sent.
  * @param {FrameRequest} asked
  */
-export const requestOf = ({ dataset_id, own, ...request }) => ({ ...request, allow_smaller: true });
+export const requestOf = ({ dataset_id, colour_dataset_id, own, ...request }) => ({ ...request, allow_smaller: true });
 
 /** The stream of frames. It passes on no frame that is late, or older than one that it has passed on. */
 export class Feed {

@@ -8,13 +8,14 @@ export function holdersInUse({ holders, blocks_counted }) {
   return holders.filter(({ revoked, copies }) => !(blocks_counted && revoked && !copies));
 }
 
-/** Knows how many holders are down, which a frame shows only if it needed them. It raises "change". */
+/** Knows how many holders are down, which a frame shows only if it needed them. It raises "change" and "return". */
 export class HolderWatch extends EventTarget {
   /** Empty while all are up. */
   text = "";
   isRecovering = false;
   #gateways;
   #count = 0;
+  #down = 0;
   #askedAt = -Infinity;
 
   /** @param {import("./gateways.js").Gateways} gateways */
@@ -38,5 +39,7 @@ export class HolderWatch extends EventTarget {
     const verb = down === 1 ? "is" : "are";
     this.text = down ? `${formatCount(down)} of ${formatCount(holders.length)} holders ${verb} down` : "";
     this.dispatchEvent(new Event("change"));
+    if (down < this.#down) this.dispatchEvent(new Event("return"));
+    this.#down = down;
   }
 }

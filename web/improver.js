@@ -19,7 +19,8 @@ export function isSharper(manifest, shown) {
   const coarseness = (/** @type {number} */ level) => (level === MISSING ? 9 : level);
   const gains = manifest.blocks.level.map((level, n) => coarseness(shown.blocks.level[n]) - coarseness(level));
   gains.push(manifest.rays[0] * manifest.rays[1] - shown.rays[0] * shown.rays[1]);
-  return manifest.dataset_id === shown.dataset_id && gains.every((gain) => gain >= 0) && gains.some((gain) => gain > 0);
+  const isOfSameData = manifest.dataset_id === shown.dataset_id && manifest.colour_dataset_id === shown.colour_dataset_id;
+  return isOfSameData && gains.every((gain) => gain >= 0) && gains.some((gain) => gain > 0);
 }
 
 /** Asks for a view that is left alone again and again, with ever longer limits, until it has full detail. */

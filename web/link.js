@@ -23,6 +23,7 @@ const BURST = 30;
 /** @param {View} view */
 export function fragmentFor(view) {
   const parts = new URLSearchParams({ dataset: view.dataset, id: view.dataset_id });
+  if (view.colour_dataset_id) parts.set("colour_id", view.colour_dataset_id);
   const derived = Object.entries(view.transfer).filter(
     ([key, value]) => JSON.stringify(value) !== JSON.stringify(view.own.style[key]),
   );
@@ -69,7 +70,8 @@ export function linkedRequest() {
   const derived = parts.get("auto")?.split(" ") ?? [];
   const style = without(request.transfer ?? {}, derived);
   if (derived.includes("layers") && request.transfer?.layers?.length) style.layers = request.transfer.layers.length;
-  return { ...request, dataset_id: parts.get("id") ?? undefined, own: { style } };
+  const [dataset_id, colour_dataset_id] = ["id", "colour_id"].map((key) => parts.get(key) ?? undefined);
+  return { ...request, dataset_id, colour_dataset_id, own: { style } };
 }
 
 /**

@@ -3,8 +3,10 @@ import { button, byId, input } from "./dom.js";
 import { Gateways, HOME, Refusal } from "./gateways.js";
 import { Viewer } from "./viewer.js";
 
-// A proxy may serve several clusters, each under its own path.
 const TOKEN_KEY = `dlvr-token${HOME.slice(location.origin.length)}`;
+// Under a proxy's path, every other page of that host could read whatever is stored.
+const MAY_STORE = HOME === location.origin;
+const signOuts = new BroadcastChannel(TOKEN_KEY);
 const CLUSTER_PERIOD_MS = 2000;
 
 /**
@@ -24,7 +26,7 @@ async function signIn(token) {
       isBadToken ? "This cluster does not know that token." : `${/** @type {Error} */ (error).message}.`,
     );
   }
-  localStorage.setItem(TOKEN_KEY, token);
+  if (MAY_STORE) localStorage.setItem(TOKEN_KEY, token);
   if (session) return location.reload();
   session = gateways;
   byId("sign-in").hidden = true;
@@ -42,6 +44,7 @@ function signOut() {
   for (const surface of document.querySelectorAll("canvas")) surface.width = 0;
   document.title = "dlvr";
   showSignIn("");
+  if (!MAY_STORE) location.reload(); // The next token would not outlast a later reload.
 }
 
 /** @param {string} problem */
@@ -75,12 +78,13 @@ function addHeader(gateways, viewer) {
   };
   button("sign-out").onclick = () => {
     localStorage.removeItem(TOKEN_KEY);
+    signOuts.postMessage("");
     signOut();
   };
 }
 
 // Another tab has signed out.
-window.onstorage = () => localStorage.getItem(TOKEN_KEY) || signOut();
+signOuts.onmessage = signOut;
 
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
@@ -88,6 +92,7 @@ byId("sign-in").onsubmit = (event) => {
   signIn(input("token").value.trim());
 };
 
+if (!MAY_STORE) localStorage.removeItem(TOKEN_KEY); // Releases up to 0.4.0 stored one.
 const remembered = localStorage.getItem(TOKEN_KEY);
 if (remembered) signIn(remembered);
 else showSignIn("");

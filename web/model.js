@@ -1,7 +1,8 @@
 import { Axis } from "./axis.js";
 import { penOf } from "./dom.js";
-import { restyled, settingsOfEdit, withSettings, without } from "./edits.js";
+import { restyled, settingsOfEdit, withLayerCount, withSettings, without } from "./edits.js";
 import { Refusal, patienceFor, pause, timestepPath } from "./gateways.js";
+import { inPanelsWords } from "./wording.js";
 
 /** A layer is clear beyond this many widths from its value. */
 export const LAYER_SIGMAS = 3;
@@ -46,7 +47,8 @@ export class Model extends EventTarget {
   choices = [];
   /** During a "change": how long ago the edit was made. */
   spentMs = 0;
-  problem = "";
+  /** One that `lasts` is not mended by the next picture. */
+  problem = { text: "", lasts: false };
   #gateways;
   #wantedAxes = { axis: "", colourAxis: "" };
   #axisData = "";
@@ -59,6 +61,11 @@ export class Model extends EventTarget {
    * @type {Map<string, View>}
    */
   #lastViews = new Map();
+  /**
+   * The last view on each grid, and its dataset.
+   * @type {Map<string, {view: View, from: Dataset}>}
+   */
+  #lastOnGrid = new Map();
   /**
    * The view's dataset, also once it has been deleted. A link to a deleted one has none.
    * @type {Dataset | undefined}
@@ -74,6 +81,17 @@ export class Model extends EventTarget {
   /** The very one that the view was made for, unless it has been deleted. */
   get dataset() {
     return this.datasets.find(({ id, name }) => id === this.view?.dataset_id && name === this.view.dataset);
+  }
+
+  /** The same for the dataset that gives the colours. */
+  get colours() {
+    return this.datasets.find(({ id }) => id === this.view?.colour_dataset_id);
+  }
+
+  /** The name of a dataset that the view needs, and that has gone. */
+  get lacking() {
+    if (!this.dataset) return this.view?.dataset;
+    return this.colours || this.view?.slice ? undefined : this.view?.colour_by?.dataset;
   }
 
   /** The others on its grid that were put beside it, or beside one of those. */
@@ -94,6 +112,19 @@ export class Model extends EventTarget {
   /** @param {string | undefined} asked */
   #named(asked) {
     return this.datasets.find(({ name }) => name === asked);
+  }
+
+  /** @param {string | undefined} stated An id. */
+  #isGone(stated) {
+    return Boolean(stated) && !this.datasets.some(({ id }) => id === stated);
+  }
+
+  /**
+   * A link's name may have been changed by hand, so its id counts only if that dataset has gone.
+   * @param {string | undefined} name @param {string | undefined} stated
+   */
+  #idOf(name, stated) {
+    return name && this.#isGone(stated) ? stated : this.#named(name)?.id;
   }
 
   /** @param {string} gone The id of a dataset that was deleted. Lists on their way may still have it. */
@@ -147,7 +178,22 @@ export class Model extends EventTarget {
         (this.#sharesGrid(view.dataset) && /^(camera|clip|cut|slice)/.test(setting));
       return withSettings(view, this.view ?? view, newer.filter(carriesOver));
     };
-    await this.#choose(asked, merge, Boolean(this.view));
+    let lack = "";
+    const drawable = () => {
+      const view = asked();
+      lack = this.#lackOfColours(view);
+      return lack ? { ...view, colour_by: undefined } : view;
+    };
+    const isShown = await this.#choose(drawable, merge, Boolean(this.view));
+    if (isShown && lack) this.#tell(`Colour by is off, since ${lack}.`, true);
+  }
+
+  /** @param {PartialView} view */
+  #lackOfColours({ colour_by, timestep }) {
+    if (!colour_by?.dataset) return "";
+    const colours = this.#named(colour_by.dataset);
+    if (!colours) return `there is no dataset ${colour_by.dataset} now`;
+    return timestep === undefined || colours.ready.includes(timestep) ? "" : `${colours.name} lacks timestep ${timestep}`;
   }
 
   /** @param {string} dataset */
@@ -168,21 +214,23 @@ export class Model extends EventTarget {
   }
 
   /**
-   * The dataset as it was left, or else as the gateway chooses. On the same grid, only the colours are its own.
+   * The view as it was left on the dataset's grid, with the dataset's own colours. The gateway chooses what is new.
    * @param {string} dataset @returns {PartialView}
    */
   #viewFor(dataset) {
-    const [view, from, to] = [this.view, this.#described, this.#named(dataset)];
+    const to = this.#named(dataset);
     const last = to && this.#lastViews.get(to.id);
-    if (view && from && to && this.#sharesGrid(dataset)) {
+    const { view, from } = (to && this.#lastOnGrid.get(gridOf(to))) ?? {};
+    const general = { limit_ms: this.view?.limit_ms, background: this.view?.background };
+    if (view && from && to) {
       const moment = view.own.moment ?? { dataset: from, timestep: view.timestep };
       const own = { ...view.own, moment, style: last?.own.style ?? {} };
       const timestep = nearestTimestep(to, moment.dataset, moment.timestep);
-      const { transfer, surfaces, colour_by } = last ?? {};
-      return { ...view, dataset, dataset_id: to.id, timestep, transfer, surfaces, colour_by, own };
+      const { transfer, surfaces, colour_by, colour_dataset_id } = last ?? {};
+      const look = { transfer, surfaces, colour_by, colour_dataset_id };
+      return { ...view, ...general, ...look, dataset, dataset_id: to.id, timestep, own };
     }
-    const isReady = last && to.ready.includes(last.timestep);
-    return { ...(isReady ? last : { dataset }), limit_ms: view?.limit_ms, background: view?.background };
+    return { dataset, ...general };
   }
 
   /** @param {string} dataset */
@@ -204,9 +252,17 @@ export class Model extends EventTarget {
     return this.#rechoose("transfer", (view) => restyled(view, changes(view.transfer)));
   }
 
+  /** @param {number} count */
+  setLayerCount(count) {
+    return this.#rechoose("transfer", (view) => {
+      const [placed, axis] = [view.own.style.layers, this.axis];
+      return restyled(view, { layers: count && placed?.length && axis ? withLayerCount(placed, count, axis) : count });
+    });
+  }
+
   /** @param {any} colour_by The gateway chooses what it leaves out. */
   colourBy(colour_by) {
-    return this.#rechoose("colour_by", (view) => ({ ...view, colour_by }));
+    return this.#rechoose("colour_by", (view) => ({ ...view, colour_by, colour_dataset_id: undefined }));
   }
 
   /**
@@ -217,18 +273,25 @@ export class Model extends EventTarget {
   #rechoose(part, asked) {
     const latest = () => /** @type {View} */ (this.view);
     return this.#choose(
-      () => asked(latest()),
+      () => asked({ ...latest(), colour_by: undefined }), // No other part depends on it, and it may have gone.
       (chosen, newer) => {
         const own = { ...latest().own, style: chosen.own.style };
         const edits = newer.filter((setting) => setting !== "own");
-        return withSettings({ ...latest(), [part]: chosen[part], own }, latest(), edits);
+        const { colour_dataset_id } = part === "colour_by" ? chosen : latest();
+        return withSettings({ ...latest(), [part]: chosen[part], colour_dataset_id, own }, latest(), edits);
       },
     );
   }
 
   /** @param {unknown} problem */
-  report(problem) {
-    this.problem = problem instanceof Error ? problem.message : String(problem);
+  report(problem, isTriedAgain = false) {
+    const cause = problem instanceof Error ? problem.message : String(problem);
+    this.#tell(`That did not work: ${inPanelsWords(cause)}.`, !isTriedAgain);
+  }
+
+  /** @param {string} text @param {boolean} lasts */
+  #tell(text, lasts) {
+    this.problem = { text, lasts };
     this.dispatchEvent(new Event("problem"));
   }
 
@@ -266,7 +329,7 @@ export class Model extends EventTarget {
   }
 
   /**
-   * Has a gateway complete a request, after those that were made before it, and shows the result.
+   * Has a gateway complete a request, after those that were made before it, and shows the result. Says if it did.
    * @param {() => PartialView} asked
    * @param {(chosen: View, newer: string[]) => View} merge
    */
@@ -290,9 +353,11 @@ export class Model extends EventTarget {
       } catch (error) {
         if (!this.choices.includes(choice)) return;
         this.choices.shift();
+        chosen = undefined;
         this.report(error);
       }
       this.dispatchEvent(new Event("choices"));
+      return Boolean(chosen);
     };
     const made = this.#lastChoice.then(make);
     this.#lastChoice = made;
@@ -308,15 +373,22 @@ export class Model extends EventTarget {
     try {
       const silenceMs = patienceFor(limitMs);
       if (needsCatalog) await this.loadCatalog({ silenceMs });
-      const { slice, own = { style: {} }, dataset_id: stated, ...request } = asked();
-      // The id is taken first, so that colours are never older than it. A link's name may have been changed by hand.
-      const id = stated && !this.datasets.some(({ id }) => id === stated) ? stated : this.#named(request.dataset)?.id;
-      const answer = await this.#gateways.call("/v1/resolve", { body: request, silenceMs });
-      if (id) return { ...answer.shorthand, slice, own, dataset_id: id };
+      const { slice, own = { style: {} }, dataset_id: stated, colour_dataset_id, ...request } = asked();
+      // The ids are taken first, so that colours are never older than they.
+      const id = this.#idOf(request.dataset, stated);
+      const colours = typeof request.colour_by === "string" ? request.colour_by : request.colour_by?.dataset;
+      const colourId = this.#idOf(colours, colour_dataset_id);
+      const answer = await this.#gateways.call("/v1/resolve", { body: request, silenceMs }).catch((error) => {
+        if (error instanceof Refusal && this.#isGone(stated) && this.#named(request.dataset))
+          error.message = `the dataset ${request.dataset} has been deleted and made again, and ${error.message}`;
+        throw error;
+      });
+      const ids = { dataset_id: id, colour_dataset_id: colourId };
+      if (id && (colourId || !colours)) return { ...answer.shorthand, slice, own, ...ids };
       await this.loadCatalog({ silenceMs });
     } catch (error) {
       if (error instanceof Refusal) throw error;
-      if (!this.view) this.report(error);
+      if (!this.view) this.report(error, true);
     }
     return pause(RETRY_MS);
   }
@@ -327,6 +399,7 @@ export class Model extends EventTarget {
     this.view = view;
     this.#described = this.dataset ?? known;
     this.#lastViews.set(view.dataset_id, view);
+    if (this.#described) this.#lastOnGrid.set(gridOf(this.#described), { view, from: this.#described });
     this.passing = passing;
     this.dispatchEvent(new Event("change"));
     if (!passing) this.#loadAxes();
@@ -341,7 +414,7 @@ export class Model extends EventTarget {
     const view = this.view;
     if (!view || !this.dataset) return;
     this.#loadAxis("axis", view, view.transfer);
-    if (view.colour_by?.range)
+    if (view.colour_by?.range && this.colours && !view.slice)
       this.#loadAxis("colourAxis", { ...view, dataset: view.colour_by.dataset }, view.colour_by);
   }
 
@@ -360,7 +433,7 @@ export class Model extends EventTarget {
     const histogram = await this.#gateways.call(path).catch((error) => {
       if (asked !== this.#wantedAxes[which]) return;
       this.#wantedAxes[which] = "";
-      if (view.slice) this.report(error);
+      if (view.slice) this.report(error, true);
       else console.warn("no histogram", error); // The frame fails for the same cause, and that is reported.
     });
     if (asked !== this.#wantedAxes[which]) return;

@@ -5,7 +5,7 @@ import { addLimitField, addRangeFields, onSlide, onView } from "./fields.js";
 import { addFigureControls } from "./figure.js";
 import { joinColormap, splitColormap } from "./model.js";
 import { FLOAT32_DIGITS, clamp, digitsFor, formatCount, formatValue, rounded } from "./numbers.js";
-import { centreOf, formatCoordinate, voxelAt } from "./plane.js";
+import { centreOf, fittedCentre, formatCoordinate, voxelAt } from "./plane.js";
 import { pointAt } from "./space.js";
 
 /** @typedef {import("./model.js").Model} Model */
@@ -65,11 +65,20 @@ function middleOf(dataset) {
  */
 function addSliceControls(model) {
   const [mode, depth] = /** @type {const} */ ([select("mode"), input("depth")]);
+  /**
+   * A change of axis moves the centre to keep the data on screen. Going back finds the position that was meant.
+   * @type {{meant: number[], fitted: number[]}}
+   */
+  let turn = { meant: [], fitted: [] };
   mode.onchange = () =>
     model.change((view) => {
       view.own.slice = view.slice ?? view.own.slice;
       if (!mode.value || !model.dataset) return delete view.slice;
       view.slice = { at: middleOf(model.dataset), zoom: 1, ...view.own.slice, axis: Number(mode.value) };
+      if (!view.own.slice || view.own.slice.axis === view.slice.axis) return;
+      const meant = view.slice.at.map((at, n) => (at === turn.fitted[n] ? turn.meant[n] : at));
+      turn = { meant, fitted: fittedCentre(model.dataset, { ...view.slice, at: meant }, byId("stage")) };
+      view.slice.at = [...turn.fitted];
     });
   onSlide(model, depth, ({ slice }) => {
     if (!slice || !model.dataset) return;
@@ -103,7 +112,7 @@ function addStyleControls(model) {
   button("reset-style").onclick = () => model.resetStyle();
   const restyle = (/** @type {object} */ changes) => model.restyle(() => changes);
   scale.onchange = () => restyle({ scale: scale.value });
-  layers.oninput = () => restyle({ layers: layers.valueAsNumber });
+  layers.oninput = () => model.setLayerCount(layers.valueAsNumber);
 
   onView(model, ({ transfer }) => {
     ({ name: colormap.value, reversed: reversed.checked } = splitColormap(transfer.colormap));

@@ -15,15 +15,31 @@ const MOST_BLOCK_VOXELS = 2 ** 28;
  */
 export const axesAcross = (axis) => [0, 1, 2].filter((other) => other !== axis);
 
+const room = (/** @type {number} */ side, /** @type {number} */ margin) => Math.max(side - 2 * margin, side / 2);
+
 /**
  * The length that fills the screen's height.
  * @param {Dataset} dataset @param {Slice} slice @param {HTMLElement} screen
  */
 export function heightOf({ shape, spacing }, { axis, zoom }, { clientWidth, clientHeight }) {
   const [width, height] = axesAcross(axis).map((n) => shape[n] * spacing[n]);
-  const room = (/** @type {number} */ side, /** @type {number} */ margin) => Math.max(side - 2 * margin, side / 2);
   const pixelLength = Math.max(width / room(clientWidth, MARGIN.side), height / room(clientHeight, MARGIN.end));
   return (pixelLength * clientHeight) / zoom;
+}
+
+/**
+ * The nearest centre to the slice's own that leaves no more of the data off the screen than its zoom must.
+ * @param {Dataset} dataset @param {Slice} slice @param {HTMLElement} screen
+ */
+export function fittedCentre(dataset, slice, screen) {
+  const { min, max } = boundsOf(dataset);
+  const { right, width, height, pixelLength } = new Plane(dataset, slice, screen);
+  return slice.at.map((at, n) => {
+    if (n === slice.axis) return at;
+    const pixels = n === right ? room(width, MARGIN.side) : room(height, MARGIN.end);
+    const half = Math.min(pixels * pixelLength, max[n] - min[n]) / 2;
+    return clamp(at, min[n] + half, max[n] - half);
+  });
 }
 
 /**

@@ -7,6 +7,7 @@ import { boundsOf } from "./space.js";
 
 const TICK_GAP = 90;
 const TICK_LENGTH = 5;
+const LABEL_ROOM = 16;
 const LEAST_BAR = 70;
 // The rulers follow the data's left and bottom edges, but stay this far inside the screen, clear of other labels.
 const INSET = { left: MARGIN.side, top: 64, right: 24, bottom: MARGIN.end - 1 };
@@ -17,7 +18,6 @@ export function drawRulers(pen, plane) {
   const unit = plane.dataset.length_units;
   const style = getComputedStyle(pen.canvas);
   Object.assign(pen, { font: "12px system-ui, sans-serif", textBaseline: "middle", strokeStyle: style.color });
-  const left = Math.max(plane.xOf(min[plane.right]), INSET.left);
   const right = Math.min(plane.xOf(max[plane.right]), plane.width - INSET.right);
   const top = Math.max(plane.yOf(max[plane.up]), INSET.top);
   const bottom = Math.min(plane.yOf(min[plane.up]), plane.height - INSET.bottom);
@@ -30,14 +30,20 @@ export function drawRulers(pen, plane) {
     pen.fillStyle = style.color;
     pen.fillText(text, x - anchor * width, y);
   };
-  const [low, high] = [plane.pointAt(left, bottom), plane.pointAt(right, top)];
-  const step = roundStep(TICK_GAP * plane.pixelLength);
-  const ticks = (/** @type {number} */ axis) => {
+  const high = plane.pointAt(right, top);
+  /** @param {number} axis @param {number} fromX @param {number} gap In pixels. */
+  const ticks = (axis, fromX, gap) => {
+    const [low, step] = [plane.pointAt(fromX, bottom), roundStep(gap * plane.pixelLength)];
     const first = Math.ceil(low[axis] / step - 1e-6);
     const length = Math.max(0, Math.floor(high[axis] / step + 1e-6) - first + 1);
     const digits = digitsFor(low[axis], low[axis] + step);
     return Array.from({ length }, (_, n) => (first + n) * step).map((at) => ({ at, text: formatValue(at, digits) }));
   };
+  const widest = (/** @type {{text: string}[]} */ some) =>
+    Math.max(0, ...some.map(({ text }) => pen.measureText(text).width)) + LABEL_ROOM;
+  const upwards = ticks(plane.up, 0, TICK_GAP);
+  const left = Math.max(plane.xOf(min[plane.right]), INSET.left, widest(upwards));
+  const across = ticks(plane.right, left, Math.max(TICK_GAP, widest(ticks(plane.right, left, TICK_GAP))));
   const title = (/** @type {number} */ axis) => withUnit("xyz"[axis], unit && `(${unit})`);
 
   if (left < right && top < bottom) {
@@ -45,12 +51,12 @@ export function drawRulers(pen, plane) {
     pen.moveTo(left, top);
     pen.lineTo(left, bottom);
     pen.lineTo(right, bottom);
-    for (const { at, text } of ticks(plane.right)) {
+    for (const { at, text } of across) {
       pen.moveTo(plane.xOf(at), bottom);
       pen.lineTo(plane.xOf(at), bottom + TICK_LENGTH);
-      label(text, plane.xOf(at), bottom + 16, 0.5);
+      if (plane.xOf(at) + pen.measureText(text).width / 2 <= plane.width) label(text, plane.xOf(at), bottom + 16, 0.5);
     }
-    for (const { at, text } of ticks(plane.up)) {
+    for (const { at, text } of upwards) {
       pen.moveTo(left, plane.yOf(at));
       pen.lineTo(left - TICK_LENGTH, plane.yOf(at));
       label(text, left - 10, plane.yOf(at), 1);

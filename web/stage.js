@@ -2,6 +2,7 @@ import { button, byId, canvas, freshPen, input, make, penOf } from "./dom.js";
 import { CAUSES, LEVELS, MISSING, countAt, harmedByFailures } from "./levels.js";
 import { formatAmong, formatCount, formatSeconds, formatShare, withUnit } from "./numbers.js";
 import { drawOverlay } from "./overlay.js";
+import { inPanelsWords } from "./wording.js";
 
 const MOST_LIMIT_MS = 600000;
 
@@ -86,7 +87,7 @@ export class Stage {
   showFailure(notice, limitMs) {
     const limit = formatSeconds(limitMs / 1000);
     const retryMs = notice.retry_limit_ms && 100 * Math.ceil(notice.retry_limit_ms / 100);
-    let cause = `The request was refused: ${notice.message}.`;
+    let cause = `The request was refused: ${inPanelsWords(notice.message)}.`;
     if (notice.status === "late")
       cause = `No finished picture came within ${limit}. The gateways may be down or out of reach.`;
     if (retryMs) cause = `The cluster is too busy to draw even a coarse picture in ${limit}.`;
@@ -144,7 +145,7 @@ export class Stage {
     const cause = manifest?.limited_by?.cause ?? "";
     const [text, limitMs] = [CAUSES[cause] ?? "", this.view?.limit_ms ?? 0];
     const longerMs = Math.min(2 * limitMs, MOST_LIMIT_MS);
-    const hidden = cause === "failed_holders" || longerMs === limitMs;
+    const hidden = (manifest && harmedByFailures(manifest).length > 0) || longerMs === limitMs;
     byId("why").hidden = !text;
     byId("why-text").textContent = text && `${text}.`;
     Object.assign(button("allow"), { hidden, textContent: `Allow ${formatSeconds(longerMs / 1000)}` });
@@ -167,17 +168,17 @@ export class Stage {
     byId("missing").textContent =
       `Part of the data is missing: ${formatCount(missing)} of ${formatCount(visible)} visible blocks could not be ` +
       "drawn. Gaps in the area marked red are not physical.";
-    return missing + harmed > 0;
+    return missing + harmed > 0 || manifest.limited_by?.cause === "failed_holders";
   }
 
   /** The model's axis serves only while it lays out the frame's own range. */
   #showColourBar() {
     let [axis, view, dataset] = [this.#model.axis, this.view, this.#dataset];
     if (view?.colour_by && !view.slice) {
-      const { dataset: second, ...style } = view.colour_by;
+      const { colour_by: style, colour_dataset_id } = view;
       view = { ...view, transfer: { ...view.transfer, ...style, layers: [] } };
       axis = style.range && this.#model.colourAxis;
-      dataset = this.#model.datasets.find(({ name }) => name === second);
+      dataset = this.#model.datasets.find(({ id }) => id === colour_dataset_id);
     }
     const fits = axis && view && axis.fits(view.transfer);
     byId("colour-bar").hidden = !fits || !dataset;

@@ -63,11 +63,13 @@ interface Own {
 /** A view of which a gateway is to choose the rest. */
 type PartialView = Partial<Omit<View, "transfer">> & { transfer?: Record<string, any> };
 
-/** With a size, and without `dataset_id`, `own` and `slice`, it is a request. */
+/** With a size, and without the ids, `own` and `slice`, it is a request. */
 interface View {
   dataset: string;
   /** The very dataset that the view was made for. */
   dataset_id: string;
+  /** The same for `colour_by`. */
+  colour_dataset_id?: string;
   own: Own;
   timestep: number;
   limit_ms: number;
@@ -92,6 +94,7 @@ interface FrameRequest extends View {
 interface Manifest {
   request: Omit<FrameRequest, "camera" | "transfer"> & { camera: Camera };
   dataset_id: string;
+  colour_dataset_id?: string;
   seq: number;
   final: boolean;
   /** Across and down. The PNG has a pixel for each. */

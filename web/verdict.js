@@ -11,11 +11,13 @@ const STATES = {
   unconnected: "Not connected",
   deleted: "Deleted",
 };
+const DISMISS = { label: "Dismiss", action: () => {} };
+const UNREACHED = "No gateway answers, so the data may have changed since this picture was drawn.";
 
 /**
  * @typedef {keyof typeof STATES} State
  * @typedef {{label: string, action: () => unknown}} Offer
- * @typedef {{text: string, offers: Offer[], isSinceDeletion?: boolean}} Problem
+ * @typedef {{text: string, offers: Offer[], isSinceDeletion?: boolean, lasts?: boolean}} Problem
  */
 
 /**
@@ -42,6 +44,7 @@ export class Verdict extends EventTarget {
   #problem;
   #hasFailed = false;
   #hasPicture = false;
+  #isReached = true;
   #gateways;
   #model;
   #holders;
@@ -84,18 +87,32 @@ export class Verdict extends EventTarget {
     this.setProgress(progress);
   }
 
-  /** @param {string} text Leaves a failed request's button in place. */
-  tell(text) {
-    const offers = this.#hasFailed ? this.#problem?.offers : undefined;
-    const isSinceDeletion = !this.#model.dataset;
-    this.#problem = { text, offers: offers ?? [{ label: "Dismiss", action: () => {} }], isSinceDeletion };
+  /** @param {boolean} isReached Whether any gateway answers. */
+  setReached(isReached) {
+    this.#isReached = isReached;
     this.#show();
   }
 
+  /**
+   * Leaves a failed request's button in place.
+   * @param {string} text @param {boolean} lasts Until the user's next input. Otherwise it goes with the next picture.
+   */
+  tell(text, lasts = false) {
+    const offers = this.#hasFailed ? this.#problem?.offers : undefined;
+    const isSinceDeletion = Boolean(this.#model.lacking);
+    this.#problem = { text, offers: offers ?? [DISMISS], isSinceDeletion, lasts };
+    this.#show();
+  }
+
+  /** What has been told so far goes with the next picture. */
+  noteInput() {
+    if (this.#problem) this.#problem.lasts = false;
+  }
+
   notePicture() {
-    this.#hasPicture = true;
+    this.#hasPicture = this.#isReached = true;
     this.#hasFailed = false;
-    this.#problem = undefined;
+    this.#problem = this.#problem?.lasts ? { ...this.#problem, offers: [DISMISS] } : undefined;
     this.#show();
   }
 
@@ -109,12 +126,20 @@ export class Verdict extends EventTarget {
       const offers = [{ label: "Sign out", action: () => button("sign-out").click() }];
       return { state: "refused", text: `Your token was refused: ${refusal}.`, offers };
     }
-    if (!model.view || model.dataset || this.#choosing) return undefined;
+    const { view, lacking } = model;
+    if (!view || !lacking || this.#choosing) return undefined;
     if (this.#holders.isRecovering) {
-      const text = `The catalog is recovering, and does not have ${model.view.dataset} yet.`;
+      const text = `The catalog is recovering, and does not have ${lacking} yet.`;
       return { state: "refused", text, offers: [] };
     }
-    const deleted = `The dataset ${model.view.dataset} has been deleted`;
+    if (model.dataset) {
+      const isRemade = model.datasets.some(({ name, ready }) => name === lacking && ready.includes(view.timestep));
+      const offers = [{ label: "Colour by this field", action: () => model.colourBy(undefined) }];
+      if (isRemade) offers.unshift({ label: "Colour by the new one", action: () => model.colourBy({ dataset: lacking }) });
+      const text = `The dataset ${lacking}, which gave the colours, has been deleted${isRemade ? " and made again" : ""}.`;
+      return { state: "deleted", text, offers };
+    }
+    const deleted = `The dataset ${lacking} has been deleted`;
     if (!model.successor) return { state: "deleted", text: `${deleted}.`, offers: [] };
     if (model.successor.ready.length === 0) {
       return { state: "deleted", text: `${deleted}, and is being made again.`, offers: [] };
@@ -129,6 +154,8 @@ export class Verdict extends EventTarget {
   #show() {
     const [obstacle, down] = [this.#obstacle, this.#holders.text];
     this.state = obstacle?.state ?? this.#choosing ?? this.progress;
+    const isUnchecked = !this.#isReached && ["final", "degraded"].includes(this.state);
+    if (isUnchecked) this.state = "unconnected";
     byId("state").dataset.state = this.state;
     showText("state", STATES[this.state]);
     showText("holders-down", down);
@@ -139,11 +166,12 @@ export class Verdict extends EventTarget {
     const problem = obstacle ?? this.#problem;
     const sentences = [
       isDimmed && !obstacle && down && `${down}.`,
+      isUnchecked && UNREACHED,
       problem?.text,
       isDimmed && this.#hasPicture && "The dimmed picture is not current.",
       obstacle?.state === "deleted" && this.#problem?.isSinceDeletion && this.#problem.text,
     ];
-    byId("problem").hidden = !problem;
+    byId("problem").hidden = !problem && !isUnchecked;
     showText("problem-text", sentences.filter(Boolean).join(" "));
     ["retry", "retry-otherwise"].forEach((id, n) => {
       const offer = problem?.offers[n];

@@ -26,6 +26,8 @@ const MOST_SLIGHT_MS = 1500;
 const LEAST_LEFT_MS = 100;
 const CATALOG_PERIOD_MS = 5000;
 const RECOVERY_PERIOD_MS = 2000;
+const SIGN_OF_LIFE_MS = 3000;
+const IDS = /** @type {const} */ (["dataset_id", "colour_dataset_id"]);
 const TROUBLED = ["degraded", "refused", "late"];
 const SLOW_LINK_PERIOD_MS = 30000; // A link that has made pictures smaller is measured again after this.
 
@@ -63,10 +65,12 @@ export class Viewer {
     this.#improver = new Improver(gateways, (frame) => stage.show(frame, true));
     this.#feed = new Feed(gateways, {
       frame: (frame, newest) => {
-        if (frame.manifest.dataset_id !== frame.asked.dataset_id) {
+        const changed = IDS.find((key) => frame.manifest[key] !== frame.asked[key]);
+        if (changed) {
           frame.image.close();
-          if (frame.asked.dataset_id !== model.dataset?.id) return;
-          model.forget(frame.asked.dataset_id);
+          const gone = model.datasets.find(({ id }) => id === frame.asked[changed]);
+          if (!gone) return;
+          model.forget(gone.id);
           return this.#refreshCatalog();
         }
         // During a gesture the view runs ahead of the requests.
@@ -103,14 +107,19 @@ export class Viewer {
 
     model.addEventListener("change", () => this.#viewChanged());
     model.addEventListener("choices", () => this.#timeChoices());
-    model.addEventListener("problem", () => verdict.tell(`That did not work: ${model.problem}.`));
+    model.addEventListener("problem", () => verdict.tell(model.problem.text, model.problem.lasts));
+    for (const type of ["change", "hashchange"]) addEventListener(type, () => verdict.noteInput(), { capture: true });
+    this.#holders.addEventListener("return", () => {
+      const namesNoBlock = stage.frame && harmedByFailures(stage.frame.manifest).length === 0;
+      if (verdict.state === "degraded" && namesNoBlock) this.#ask();
+    });
     let wasGone = false;
     model.addEventListener("catalog", () => {
-      if (wasGone && model.dataset && verdict.progress !== "final") this.#ask();
-      wasGone = Boolean(model.view && !model.dataset);
+      if (wasGone && !model.lacking && verdict.progress !== "final") this.#ask();
+      wasGone = Boolean(model.lacking);
       if (wasGone) this.#setPlaying(false);
     });
-    model.addEventListener("change", () => (wasGone = !model.dataset));
+    model.addEventListener("change", () => (wasGone = Boolean(model.lacking)));
     new ResizeObserver(() => stage.element.clientHeight > 0 && model.change(() => {}, true)).observe(stage.element);
     window.onhashchange = () => this.#openLink();
     button("play").onclick = () => {
@@ -156,7 +165,7 @@ export class Viewer {
   }
 
   /**
-   * A failed look is simply repeated: the feed is what reports an outage.
+   * A failed look is simply repeated. It is also how an idle page learns of an outage.
    * @param {Promise<unknown>} [beforeOpening]
    */
   async #refreshCatalog(beforeOpening) {
@@ -164,8 +173,10 @@ export class Viewer {
     try {
       await Promise.all([this.#model.loadCatalog(), beforeOpening]);
     } catch {
-      return;
+      const signs = this.#gateways.urls.map((url) => this.#gateways.isAlive(url, SIGN_OF_LIFE_MS));
+      return this.#verdict.setReached((await Promise.all(signs)).includes(true));
     }
+    this.#verdict.setReached(true);
     const isIdle = !view && choices.length === 0 && !this.#model.view && this.#model.choices.length === 0;
     if (isIdle && (!this.#hasOpenedLink || !location.hash)) await this.#openLink();
   }

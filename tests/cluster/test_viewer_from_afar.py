@@ -57,6 +57,7 @@ def test_all_work_over_https_under_a_path_from_far_away(browser: Browser, cluste
         browser.wait_for_frame(first["seq"])
         assert browser.copy_link().startswith(f"{url}/#dataset=noise")
         browser.driver.refresh()
+        browser["token"].send_keys(cluster.token + "\n")
         assert browser.wait_for_frame()["camera"]["elevation_deg"] == 90
         browser.set("mode", 2)
         browser.wait_for_slice("z = 8.5")

@@ -293,9 +293,26 @@ bool FrameWork::is_over() const {
   return cut_at_ >= last_cut();
 }
 
+// Whether a visible block has lost all of its holders, or those blocks together half of theirs. Work that was never
+// planned leaves no event to say so.
+static bool lacks_holders(const PassContext& frame) {
+  const auto& holders = frame.fleet.holders();
+  const auto has_failed = [&](HolderId id) { return id >= holders.size() || holders[id].standing == Standing::failed; };
+  size_t copies = 0, lost = 0;
+  for (const RankedBlock& block : frame.ranked_view->ranking()) {
+    const auto& homes = (*frame.timestep.replicas)[block.id];
+    const size_t failed = std::ranges::count_if(homes, has_failed);
+    if (failed == homes.size()) return true;
+    copies += homes.size();
+    lost += failed;
+  }
+  return lost > 0 && 2 * lost >= copies;
+}
+
 // The resource that full detail would have needed longest.
 LimitedBy FrameWork::limited_by(const Manifest& manifest, RayGrid grid) const {
-  if (std::ranges::count(manifest.events, EventKind::failure, &Event::kind)) return {"failed_holders"};
+  if (std::ranges::count(manifest.events, EventKind::failure, &Event::kind) || lacks_holders(frame_))
+    return {"failed_holders"};
   if (densest_ > 0 && grid == densest_) return {"link"};
   const Seconds demand = planner_.demand_of_full_detail();
   const std::array causes{was_loaded_ || frame_.fleet.prices.is_contended() ? "load" : "limit", "disk", "link",
