@@ -5,8 +5,8 @@ import { Refusal } from "./gateways.js";
 
 const LONGEST_MS = 24 * 3600 * 1000;
 
-/** It takes the place of the dataset on show. */
-export const expression = () => input("expression").value.trim();
+/** It takes the place of the dataset on show, which the word "this" also stands for. */
+export const expression = () => input("expression").value.trim().replace(/^this$/, "");
 
 /** @param {View} view A slice ignores the clip box. */
 export const selectionOf = (view) => ({

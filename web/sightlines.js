@@ -30,11 +30,13 @@ function requestFor(view, { shape, spacing }, kind) {
   return { ...selectionOf(view), ...what, ...plane, level };
 }
 
-/** @param {Float64Array} values */
-function axisFor(values) {
+/** @param {Float64Array} values @param {boolean} isCentred Whether the middle colour is to mean zero. */
+function axisFor(values, isCentred) {
   const sorted = values.filter((value) => Number.isFinite(value)).sort();
   const positive = sorted.filter((value) => value > 0);
-  const [least, most] = [sorted[0] ?? 0, sorted[sorted.length - 1] ?? 0];
+  const ends = [sorted[0] ?? 0, sorted[sorted.length - 1] ?? 0];
+  const reach = Math.max(...ends.map(Math.abs)) || 1;
+  const [least, most] = isCentred ? [-reach, reach] : ends;
   const faint = positive[Math.floor(FAINTEST_SHARE * positive.length)];
   const isLog = least >= 0 && most > LOG_FROM_RATIO * faint;
   const span = most - least || Math.abs(most) || 1;
@@ -44,14 +46,16 @@ function axisFor(values) {
   return new Axis(/** @type {Histogram} */ ({ scale: isLog ? "log" : "linear", edges, counts: edges.slice(1) }));
 }
 
-/** @param {Float64Array} values Row by row from the bottom. @param {Uint32Array} shades @param {string} units */
-function draw(values, shades, units) {
+/**
+ * @param {Float64Array} values Row by row from the bottom.
+ * @param {Axis} axis @param {Uint32Array} shades @param {string} units
+ */
+function draw(values, axis, shades, units) {
   const paint = (/** @type {string} */ id, /** @type {Uint32Array} */ pixels, /** @type {number} */ width) => {
     const surface = Object.assign(canvas(id), { width, height: pixels.length / width });
     penOf(surface).putImageData(new ImageData(new Uint8ClampedArray(pixels.buffer), width), 0, 0);
     return surface;
   };
-  const axis = axisFor(values);
   const upright = values.map((_, n) => values[(PIXELS - 1 - Math.floor(n / PIXELS)) * PIXELS + (n % PIXELS)]);
   const pixels = Uint32Array.from(upright, (value) =>
     Number.isFinite(value) ? shades[Math.round((SHADES - 1) * clamp(axis.positionOf(value), 0, 1))] : 0,
@@ -60,10 +64,12 @@ function draw(values, shades, units) {
   paint("sighted-colours", shades, SHADES);
   axis.showTicks(byId("sighted-ticks"));
   const picture = paint("sighted-picture", pixels, PIXELS);
-  picture.onpointermove = ({ offsetX, offsetY }) => {
+  byId("sighted-value").textContent = "Point at it to read a value.";
+  picture.onpointerdown = picture.onpointermove = ({ offsetX, offsetY }) => {
     const [column, row] = [offsetX, offsetY].map((at) => Math.floor((at / picture.clientWidth) * PIXELS));
     const value = upright[row * PIXELS + column];
     picture.title = Number.isFinite(value) ? withUnit(formatValue(value, FLOAT32_DIGITS), units) : "no data";
+    byId("sighted-value").textContent = picture.title;
   };
 }
 
@@ -86,7 +92,8 @@ export function offerSightlines(model, gateways) {
       const units = kind === "integral" ? unitOf(all[body.dataset], dataset.length_units) : all[body.dataset];
       const name = expression() || dataset.field || dataset.name;
       const bytes = Uint8Array.from(atob(parts[0].values), (letter) => letter.charCodeAt(0));
-      draw(new Float64Array(bytes.buffer), model.shades(view.transfer.colormap, SHADES), units);
+      const [values, [low, high]] = [new Float64Array(bytes.buffer), view.transfer.range];
+      draw(values, axisFor(values, low === -high), model.shades(view.transfer.colormap, SHADES), units);
       const facts = [
         `${title} of ${name}${units && ` (${units})`}${body.box ? " in the clip box" : ""}`,
         `timestep ${view.timestep}`,

@@ -7,5 +7,8 @@
 - **Fix.** An input's error stays until the next input or its button. Keys are put into the panel's words. The footer
   wraps, within a fixed height: one that grew would resize the picture and so draw it again. A link's refusal names the
   remaking.
+- **Also.** Measure refused the word `this` that its placeholder offers. From here gave its value only as a tooltip,
+  which a tap does not show, and spread a diverging map over its own extremes. It now writes the value below the
+  picture, and keeps zero in the middle if the view does.
 - **Cost.** In windows up to 1100 pixels wide the footer takes 34 more.
 - **Test.** `tests/cluster/test_viewer_changes.py`.

@@ -160,6 +160,29 @@ def test_a_link_that_a_remade_dataset_cannot_show_says_that_it_was_remade(browse
     assert "deleted and made again" in wait_for(lambda: browser["problem"].text, "the notice")
 
 
+def test_this_is_the_dataset_on_show(browser, cluster):
+    opened(browser, cluster)
+    browser["expression"].send_keys("this\n")
+    wait_for(lambda: browser["measure-note"].text.startswith(("Exact", "Not measured")), "an answer")
+    assert "4,096" in browser["measured"].text
+
+
+def test_a_projection_keeps_zero_in_the_middle_and_answers_a_tap(browser, cluster):
+    load(cluster, "flow", 4 * RAMP - 1, units="m/s")
+    assert opened(browser, cluster, "flow")["transfer"]["colormap"] == "coolwarm"
+    browser.set("sight-kind", "mean")
+    browser["sight"].click()
+    wait_for(browser["sighted-figure"].is_displayed, "the projection")
+    zero = "return parseFloat([...arguments[0].children].find((tick) => tick.textContent === '0').style.left)"
+    assert browser.run(zero, browser["sighted-ticks"]) == pytest.approx(50)
+    box = browser["sighted-picture"].rect
+    middle = {"x": box["x"] + box["width"] / 2, "y": box["y"] + box["height"] / 2}
+    for kind, points in ("touchStart", [middle]), ("touchEnd", []):
+        browser.driver.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})
+    wait_for(lambda: browser["sighted-value"].text.endswith(" m/s"), "the value")
+    assert float(browser["sighted-value"].text.split()[0]) == pytest.approx(1, abs=0.1)
+
+
 def test_the_fullest_footer_is_whole(browser, cluster):
     opened(browser, cluster)
     cut_off = """
