@@ -15,11 +15,20 @@ constexpr double kFenceWidths = 4;
 constexpr double kReachStepsPerOctave = 6, kReachCodeOfOne = 140, kLastReachCode = 255;
 constexpr double kShareStepsPerOctave = 3, kShareCodeOfOne = 75, kLastShareCode = 63;
 
-double reach_code(double knees) {
-  return knees > 0 ? std::max(std::ceil(std::log2(knees) * kReachStepsPerOctave) + kReachCodeOfOne, 1.0) : 0;
+// In a field of many decades, the rest reach too far from the knee for those steps. The fourth value of the centre's
+// two bits then says that they are measured from 0, in whole octaves.
+constexpr int kFarCentre = 2;
+
+double steps_per_octave(int centre) { return centre == kFarCentre ? 1 : kReachStepsPerOctave; }
+double knees_at(int centre) { return centre == kFarCentre ? 0 : centre; }
+
+double reach_code(double knees, int centre) {
+  return knees > 0 ? std::max(std::ceil(std::log2(knees) * steps_per_octave(centre)) + kReachCodeOfOne, 1.0) : 0;
 }
 
-double reach_of(uint8_t code) { return code ? std::exp2((code - kReachCodeOfOne) / kReachStepsPerOctave) : 0; }
+double reach_of(uint8_t code, int centre) {
+  return code ? std::exp2((code - kReachCodeOfOne) / steps_per_octave(centre)) : 0;
+}
 
 double ranked(std::vector<float>& values, size_t rank) {
   std::ranges::nth_element(values, values.begin() + static_cast<ptrdiff_t>(rank));
@@ -68,8 +77,13 @@ Outliers find_outliers(const Voxels& voxels, const Summary& summary) {
       high = std::max(high, value);
     }
   }
-  const int centre = (low > 0) - (high < 0);
-  const double below = reach_code(centre - low / summary.knee), above = reach_code(high / summary.knee - centre);
+  const auto codes_from = [&](int centre) {
+    return std::array{reach_code(knees_at(centre) - low / summary.knee, centre),
+                      reach_code(high / summary.knee - knees_at(centre), centre)};
+  };
+  int centre = (low > 0) - (high < 0);
+  if (std::ranges::max(codes_from(centre)) > kLastReachCode) centre = kFarCentre;
+  const auto [below, above] = codes_from(centre);
   const double share = std::max(std::round(std::log2(outside / finite) * kShareStepsPerOctave) + kShareCodeOfOne, 1.0);
   if (std::max(below, above) > kLastReachCode || share > kLastShareCode) return {};
   return {static_cast<uint8_t>(below), static_cast<uint8_t>(above), static_cast<uint8_t>(4 * share + centre + 1)};
@@ -82,7 +96,7 @@ UsualRange usual_range_of(const Summary& summary) {
   const auto value_at = [&](double knees) {
     return std::clamp<double>(knees * summary.knee, summary.min, summary.max);
   };
-  return {value_at(centre - reach_of(below)), value_at(centre + reach_of(above)),
+  return {value_at(knees_at(centre) - reach_of(below, centre)), value_at(knees_at(centre) + reach_of(above, centre)),
           std::exp2((share - kShareCodeOfOne) / kShareStepsPerOctave)};
 }
 
