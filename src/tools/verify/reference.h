@@ -1,4 +1,4 @@
-// The picture's definition, followed plainly in double precision. It shares no code with the ray
+// The picture's definition, followed plainly in double precision. It shares no drawing code with the ray
 // caster, so that a bug cannot approve itself.
 #pragma once
 
