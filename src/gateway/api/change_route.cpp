@@ -49,8 +49,10 @@ Async<Answer> carry_out(Call& call, Async<Answer> (*answer)(Call&)) {
   call.permit.narrow(std::move(terms));
 
   // What has reached the catalog must still be told to the holders, so the work outlives the answer.
-  const std::function work = [caller = call.caller.shared_from_this(), owned = std::make_shared<Call>(std::move(call)),
-                              answer](size_t) { return answer_or_outdated(owned, answer); };
+  const auto owned = std::make_shared<Call>(std::move(call));
+  const std::function work = [caller = owned->caller.shared_from_this(), owned, answer](size_t) {
+    return answer_or_outdated(owned, answer);
+  };
   std::optional<Answer> answered = co_await result_by(deadline, work);
   if (answered) co_return std::move(*answered);
   throw Fault(FaultKind::unavailable, "outcome_unknown",

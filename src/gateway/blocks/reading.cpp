@@ -63,7 +63,8 @@ Async<bool> has_copy(Roster& roster, HolderId holder, wire::ConfirmBlocks reques
   for (const Time give_up = Clock::now() + 2 * kLongestSilence; Clock::now() < give_up;) {
     try {
       const auto reply = co_await roster.call<wire::Lacking>(holder, request, Lane::control, give_up - Clock::now());
-      co_return reply.message.blocks().empty();
+      const bool lacks_none = reply.message.blocks().empty();
+      co_return lacks_none;
     } catch (const Fault& fault) {
       const Roster::Member* member = roster.find(holder);
       const bool is_silent = fault.reason == "holder_down" || fault.reason == "timeout";
