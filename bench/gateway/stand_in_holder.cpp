@@ -117,6 +117,7 @@ void StandInHolder::serve_notes() {
   serve<wire::AskLostTokens>([](const auto&) { return wire::LostTokens(); });
   serve<wire::KeepLostTokens>([](const auto&) { return wire::LostTokens(); });
   serve<wire::ReadHolderList>([](const auto&) { return wire::HolderList(); });
+  serve<wire::ListUnreadable>([](const auto&) { return wire::ReceiptsKept(); });
   serve<wire::KeepReceipts>([](const auto&) { return wire::ReceiptsKept(); });
   serve<wire::TradeRevocations>([](const auto&) {
     wire::RecentRevocations none;
@@ -127,6 +128,7 @@ void StandInHolder::serve_notes() {
     if (request.has_holders()) noted_.set_holders_digest(request.holders().digest());
     for (const wire::DatasetNote& note : request.notes()) {
       (*noted_.mutable_described())[note.id()] = note.version();
+      (*noted_.mutable_stamps())[note.id()] = note.stamp();
       if (!note.deleted()) continue;
       noted_.mutable_described()->erase(note.id());
       noted_.add_deleted(note.id());

@@ -53,7 +53,7 @@ def test_a_timestep_of_which_a_recovery_found_nothing_comes_back_with_its_holder
     if "no receipts" in case:  # As for a copy that repair has made.
         next(late.dir.glob("*.receipts")).unlink()
     if "written off" in case:
-        write_off(cluster, [late])
+        write_off(cluster, [late], "--accept-loss")
     assert cluster.run("recover", check=False).returncode == (0 if "written off" in case else 3)
     only_these_run(cluster, cluster.holders)
     assert put(cluster, 0, 99).status == 409
@@ -102,7 +102,7 @@ def test_the_catalog_is_recovering_until_the_holder_is_written_off(start_cluster
 
     assert "no holder is named h9" in cluster.run("recover", "--write-off", "h0,h9", check=False).stderr
     assert status_of(cluster)["recovering"]
-    cluster.run("recover", "--write-off", late.id)
+    cluster.run("recover", "--write-off", late.id, "--accept-loss")
     cluster.gateways[0].restart()
     cluster.wait_until_serving()
     assert put(cluster, 1, 99).status == 409 and is_saved(put(cluster, 1, 20).status)

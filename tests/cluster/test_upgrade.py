@@ -61,7 +61,7 @@ def expect_all_blocks(cluster: Cluster, values: np.ndarray) -> None:
             assert len(cluster.call("GET", f"{path}/holders").json()) == 3, path
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path: Path, release: str) -> None:
     shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
     values, token = np.load(tmp_path / "values.npy"), (tmp_path / "kept.token").read_text()
@@ -95,7 +95,7 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     expect_true_frame(cluster, token, level=0)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_a_releases_back_up_restores_whole(start_cluster: StartCluster, tmp_path: Path, release: str) -> None:
     shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
     cluster = start_cluster()

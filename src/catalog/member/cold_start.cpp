@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "catalog/member/disk.h"
+#include "catalog/member/etcd.h"
 #include "catalog/member/member_records.h"
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
@@ -36,7 +37,13 @@ fs::path make_cold_keys(const NodeConfig& config) {
 }
 
 void mark_cold_start(const NodeConfig& config, const std::string& client_address, const fs::path& keys) {
-  Txn txn{.puts = {{keys::kEdition}}};
+  // Writes are lost only in an election, so one mark for each term will do. A member that is late with its own would
+  // undo what the recovery and the operator have done since.
+  const auto question = nlohmann::json::parse(etcd_json::logged_read_request());
+  const Snapshot now =
+      etcd_json::read_answer(wait_for(call_member(config, client_address, "/v3/kv/txn", question)).dump());
+  const std::string once = keys::kMarked + std::to_string(now.cluster) + "/" + std::to_string(now.term);
+  Txn txn{.unchanged = {{once, 0}}, .puts = {{once}, {keys::kEdition}}};
   plan_check(txn);
   commit_through_member(config, client_address, std::move(txn));
   fs::resize_file(keys, read_text(keys).rfind("-----BEGIN CERTIFICATE"));

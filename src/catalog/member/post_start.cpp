@@ -25,7 +25,7 @@ constexpr Duration kPause = std::chrono::milliseconds(100);
 void mark_as_restored(const NodeConfig& config, const std::string& address, uint64_t cluster) {
   const std::string once = keys::kRestored + std::to_string(cluster);
   Txn txn{.unchanged = {{once, 0}, {keys::kOrigin, 0}}, .puts = {{once}, {keys::kEdition}}};
-  plan_loss(txn);
+  plan_restore(txn);
   commit_through_member(config, address, std::move(txn));
 }
 

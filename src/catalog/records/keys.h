@@ -20,7 +20,7 @@ inline const std::string kBeacon = kLive + "beacon";
 inline const std::string kDirectory = kLive + "directory/";
 inline const std::string kEdition = kDirectory + "edition";  // Every change to the next twelve compares and touches it.
 inline const std::string kDatasets = kDirectory + "dataset/";  // + name: record::Dataset
-inline const std::string kDeleted = kDirectory + "deleted/";   // + "DATASET/": empty. Only these are dropped whole.
+inline const std::string kDeleted = kDirectory + "deleted/";   // + "DATASET/": record::Deletion
 inline const std::string kHolders = kDirectory + "holder/";    // + name: record::Holder
 inline const std::string kTokens = kDirectory + "token/";      // + the token's SHA-256: record::Token
 inline const std::string kGateways = kDirectory + "gateway/";  // + name: its URL
@@ -33,6 +33,14 @@ inline const std::string kRecovered = kDirectory + "recovered";     // Empty. To
 inline const std::string kRecovering = kDirectory + "recovering";   // record::Recovering, while the catalog is.
 inline const std::string kLost = kDirectory + "lost";  // Empty. It is recovering, and is known to have gone back.
 inline const std::string kWriteOffs = kDirectory + "write-offs";  // record::WriteOffs
+// Random. It changes whenever the catalog may have gone back: see recovering.h.
+inline const std::string kGeneration = kDirectory + "generation";
+// Empty. Since the loss, too few holders have told which datasets were deleted.
+inline const std::string kNamesInDoubt = kDirectory + "names-in-doubt";
+// + "DATASET/": some holders knew it as deleted. Empty until `dlvr recover` has said so.
+inline const std::string kKept = kDirectory + "kept/";
+// + the checksum of a certificate authority that this cluster has had, in decimal: empty
+inline const std::string kAuthorities = kDirectory + "authority/";
 inline const std::string kIdentity =
     kDirectory + "identity";                               // etcd's id of this catalog. A back-up has an earlier one.
 inline const std::string kOrigin = kDirectory + "origin";  // Its first identity. One that 0.2.0 founded has none.
@@ -58,6 +66,8 @@ inline const std::string kInTime = "dlvr/1/stored/in-time";
 
 // + etcd's id of a catalog: empty. Its members have made it from a back-up, and have set kLost.
 inline const std::string kRestored = "dlvr/1/stored/restored/";
+// + "ID/TERM", with the same id and a term of Raft: empty. A member has marked its cold start in that term.
+inline const std::string kMarked = "dlvr/1/stored/marked/";
 
 struct Page {
   TimestepKey of;

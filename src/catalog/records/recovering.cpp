@@ -3,15 +3,29 @@
 #include <algorithm>
 
 #include "catalog/records/keys.h"
+#include "common/base/secret.h"
 
 namespace dlvr {
 
-void plan_check(Txn& txn) { txn.puts.push_back({keys::kRecovering}); }
+namespace {
+
+void plan_generation(Txn& txn) { txn.puts.push_back({keys::kGeneration, std::to_string(random_id())}); }
+
+}  // namespace
+
+void plan_check(Txn& txn) {
+  plan_generation(txn);
+  txn.puts.push_back({keys::kRecovering});
+}
 
 void plan_loss(Txn& txn) {
-  plan_check(txn);
-  txn.puts.push_back({keys::kLost});
-  txn.puts.push_back({keys::kTokensVoid});
+  for (const std::string& key : {keys::kRecovering, keys::kLost, keys::kNamesInDoubt, keys::kTokensVoid})
+    txn.puts.push_back({key});
+}
+
+void plan_restore(Txn& txn) {
+  plan_generation(txn);
+  plan_loss(txn);
 }
 
 void plan_start(const Directory& directory, StartSign sign, Txn& txn) {
@@ -20,7 +34,7 @@ void plan_start(const Directory& directory, StartSign sign, Txn& txn) {
     txn.deletes.push_back({key});
     was_lost |= tells_of_loss;
   }
-  if (sign == StartSign::loss) return plan_loss(txn);
+  if (sign == StartSign::loss) return plan_restore(txn);
   if (sign == StartSign::doubt || !directory.former_marks.empty()) plan_check(txn);
   if (was_lost) txn.puts.push_back({keys::kLost});
 }
@@ -35,7 +49,8 @@ void plan_listing(const Directory& directory, const std::set<HolderId>& holders,
   bool resumes_after_loss = false;
   for (const HolderId holder : holders) {
     if (std::ranges::count(state.doubted(), holder) == 0) state.add_doubted(holder);
-    if (is_written_off(directory, holder)) resumes_after_loss |= directory.write_offs.holders().at(holder).after_loss();
+    if (was_written_off(directory, holder))
+      resumes_after_loss |= directory.write_offs.holders().at(holder).after_loss();
   }
   txn.puts.push_back({keys::kRecovering, state.SerializeAsString()});
   if (resumes_after_loss) txn.puts.push_back({keys::kLost});
@@ -52,7 +67,33 @@ bool is_closed(const Directory& directory, const DatasetEntry& dataset) {
 }
 
 Fault closed_meanwhile() {
-  return {FaultKind::unavailable, "recovering", "the catalog has begun to recover meanwhile: repeat the call"};
+  return {FaultKind::unavailable, "recovering",
+          "the catalog is recovering, so older datasets cannot change: see `dlvr status`, and repeat the call"};
+}
+
+void stamp(DatasetEntry& dataset, const Directory& directory) {
+  const uint64_t now = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  dataset.stamp = std::max(dataset.stamp + 1, now);
+  dataset.generation = directory.generation;
+}
+
+record::Deletion deletion_of(DatasetId dataset, uint64_t stamp) {
+  record::Deletion deletion;
+  deletion.set_dataset(dataset);
+  deletion.set_stamp(stamp);
+  return deletion;
+}
+
+void plan_giving_up(const Directory& directory, HolderId holder, Txn& txn) {
+  if (!may_have_forgotten_blocks_of(directory, holder)) return;
+  record::WriteOffs write_offs = directory.write_offs;
+  write_offs.mutable_holders()->erase(holder);
+  if (directory.recovering) {
+    record::WriteOffs::WriteOff& write_off = (*write_offs.mutable_holders())[holder];
+    write_off.set_generation(directory.generation);
+    write_off.set_loss_accepted(true);
+  }
+  txn.puts.push_back({keys::kWriteOffs, write_offs.SerializeAsString()});
 }
 
 bool is_listed(const Directory& directory, HolderId holder) {

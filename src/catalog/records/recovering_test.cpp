@@ -65,6 +65,19 @@ TEST_F(RecoveringTest, AHolderThatWasWrittenOffAfterALossResumesIt) {
   EXPECT_THAT(directory.recovering.value().listed(), ElementsAre(0));
 }
 
+TEST_F(RecoveringTest, AWriteOffCountsOnlyInItsOwnGeneration) {
+  for (const auto begin : {plan_check, plan_restore}) {
+    (*directory.write_offs.mutable_holders())[1].set_generation(directory.generation);
+    plan_loss(txn);
+    commit();
+    EXPECT_TRUE(is_written_off(directory, 1));
+    begin(txn);
+    commit();
+    EXPECT_FALSE(is_written_off(directory, 1));
+    EXPECT_TRUE(was_written_off(directory, 1));
+  }
+}
+
 TEST_F(RecoveringTest, CarriesOnWhatAnEarlierReleaseLeftUnfinished) {
   record::Unheard one;
   one.add_holders(1);

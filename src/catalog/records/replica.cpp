@@ -37,7 +37,8 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
     description.conversion->fills.emplace(how.fills().begin(), how.fills().end());
   }
   return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), record.cluster_edge(),
-                                                     entry.value, record.appended(), entry.created, record.family()});
+                                                     entry.value, record.appended(), entry.created, record.family(),
+                                                     record.stamp(), record.generation()});
 }
 
 User decode_user(const std::string& /*hash*/, const KeyValue& entry) {
@@ -111,6 +112,8 @@ std::string DatasetEntry::encode() const {
   record.set_expression(description.expression);
   record.mutable_inputs()->Add(description.inputs.begin(), description.inputs.end());
   record.set_family(family);
+  record.set_stamp(stamp);
+  record.set_generation(generation);
   record.set_appended(appended);
   record.set_cluster_edge(cluster_edge);
   return record.SerializeAsString();
@@ -134,6 +137,12 @@ void Directory::apply(const KeyValue& change) {
     recovering_revision = revision;
   } else if (change.key == keys::kLost) {
     is_lost = !change.deleted;
+  } else if (change.key == keys::kNamesInDoubt) {
+    has_names_in_doubt = !change.deleted;
+  } else if (change.key == keys::kGeneration) {
+    generation = std::strtoull(change.value.c_str(), nullptr, 10);
+  } else if (change.key.starts_with(keys::kAuthorities)) {
+    authorities.insert(std::strtoull(change.key.c_str() + keys::kAuthorities.size(), nullptr, 10));
   } else if (change.key == keys::kWriteOffs) {
     write_offs = parsed<record::WriteOffs>(change);
   } else if (change.key == keys::kUnsure || change.key == keys::kForgetful || change.key == keys::kUnheard) {
@@ -157,7 +166,11 @@ void Directory::apply(const KeyValue& change) {
     repair = parsed<record::Repair>(change);
     repair_revision = revision;
   } else if (const std::optional<DatasetId> dataset = keys::parse_dataset(keys::kDeleted, change.key)) {
-    deleted.insert(*dataset);
+    deleted[*dataset] = parsed<record::Deletion>(change).stamp();
+    if (change.deleted) deleted.erase(*dataset);
+  } else if (const std::optional<DatasetId> id = keys::parse_dataset(keys::kKept, change.key)) {
+    kept[*id] = !change.value.empty();
+    if (change.deleted) kept.erase(*id);
   } else if (change.key.starts_with(keys::kLostTokens)) {
     lost_tokens.insert(change.key.substr(keys::kLostTokens.size()));
   } else if (change.deleted && change.key.starts_with(keys::kTokens)) {
@@ -242,15 +255,18 @@ bool Replica::is_continued_by(const std::vector<KeyValue>& records) const {
   const auto is_token_known = [&](const auto& user) {
     return later.users.contains(user.first) || later.lost_tokens.contains(user.first);
   };
-  std::map<DatasetId, uint32_t> timesteps;
-  for (const auto& [name, dataset] : later.datasets) timesteps[dataset->id] = dataset->description.timesteps;
+  std::map<DatasetId, uint64_t> stamps = later.deleted;
+  for (const auto& [name, dataset] : later.datasets) stamps[dataset->id] = dataset->stamp;
   const auto is_dataset_known = [&](const DatasetPtr& dataset) {
-    return later.deleted.contains(dataset->id) || timesteps[dataset->id] >= dataset->description.timesteps;
+    return stamps.contains(dataset->id) && stamps.at(dataset->id) >= dataset->stamp;
+  };
+  const auto is_deletion_known = [&](const auto& deletion) {
+    return later.deleted.contains(deletion.first) || stamps[deletion.first] > deletion.second;
   };
   return later.edition >= directory_.edition && std::ranges::all_of(directory_.holders, is_holder_kept) &&
          std::ranges::includes(later.lost_tokens, directory_.lost_tokens) &&
          std::ranges::all_of(directory_.users, is_token_known) &&
-         std::ranges::includes(later.deleted, directory_.deleted) &&
+         std::ranges::all_of(directory_.deleted, is_deletion_known) &&
          std::ranges::all_of(std::views::values(directory_.datasets), is_dataset_known);
 }
 
@@ -323,7 +339,9 @@ void Replica::forget_revoked() {
       directory_.lost_tokens.insert(revocation.token_hash());
     }
     if (!revocation.has_dataset()) continue;
-    std::erase_if(directory_.datasets, [&](const auto& entry) { return entry.second->id == revocation.dataset(); });
+    std::erase_if(directory_.datasets, [&](const auto& entry) {
+      return entry.second->id == revocation.dataset() && entry.second->stamp <= revocation.stamp();
+    });
   }
 }
 

@@ -21,10 +21,11 @@ struct DatasetEntry {
   Dataset description;
   DatasetId id = 0;
   int cluster_edge = 1;
-  std::string record;     // As the catalog has it.
-  uint32_t appended = 0;  // How many of its timesteps were added after its creation.
-  Revision created = 0;   // Under its present name.
-  DatasetId family = 0;   // See families.h. 0 if it was put beside none.
+  std::string record;                  // As the catalog has it.
+  uint32_t appended = 0;               // How many of its timesteps were added after its creation.
+  Revision created = 0;                // Under its present name.
+  DatasetId family = 0;                // See families.h. 0 if it was put beside none.
+  uint64_t stamp = 0, generation = 0;  // See recovering.h.
 };
 
 using DatasetPtr = std::shared_ptr<const DatasetEntry>;
@@ -37,7 +38,8 @@ struct Directory {
   Revision last_change_of(const std::string& key) const;
 
   std::map<std::string, DatasetPtr> datasets;
-  std::set<DatasetId> deleted;
+  std::map<DatasetId, uint64_t> deleted;  // With the stamp that each deletion covers. Only these are dropped whole.
+  std::map<DatasetId, bool> kept;         // See keys::kKept. Whether the operator has been told.
   std::map<std::string, record::Holder> holders;  // Never removed, so the next id is their number.
   std::map<std::string, User> users;              // By their token's hash.
   std::map<std::string, User> void_users;         // Those older than keys::kTokensVoid, which count as lost.
@@ -59,7 +61,9 @@ struct Directory {
   Revision repair_revision = 0;
   std::optional<record::Recovering> recovering;  // See catalog/records/recovering.h.
   Revision recovering_revision = 0, recovered_revision = 0;
-  bool is_lost = false;
+  bool is_lost = false, has_names_in_doubt = false;
+  uint64_t generation = 0;
+  std::set<uint64_t> authorities;
   record::WriteOffs write_offs;
   std::map<std::string, bool> former_marks;  // By key: whether it tells of a loss.
   std::string identity, origin;

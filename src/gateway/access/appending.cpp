@@ -49,6 +49,7 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
     // A derived dataset only follows its first input.
     if (grown.description.expression.empty()) require_family_in_step(directory, *dataset, grown.description);
     grown.appended += grown.description.timesteps - before;
+    stamp(grown, directory);
     require_room_for(grown, directory);
     txn.puts.push_back({keys::kDatasets + name, grown.encode()});
     context.room.claim(txn.puts.back().value.size());

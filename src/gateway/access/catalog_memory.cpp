@@ -6,6 +6,8 @@
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/base/text_file.h"
+#include "common/node/authority_checksum.h"
+#include "gateway/access/revoking.h"
 
 namespace dlvr {
 namespace {
@@ -36,17 +38,32 @@ bool write_seen(const std::filesystem::path& file, const record::SeenRevision& s
   }
 }
 
+void note_holders(const Directory& directory, record::SeenRevision& seen) {
+  seen.clear_holders();
+  for (const auto& [name, holder] : directory.holders) {
+    if (is_released(holder) && !holder.revoked()) continue;
+    record::Holder& noted = (*seen.mutable_holders())[name];
+    noted.set_group(holder.group());
+    noted.set_address(holder.address());
+    noted.set_revoked(holder.revoked());
+  }
+}
+
 }  // namespace
 
 CatalogMemory::CatalogMemory(Context& context)
-    : context_(context), file_(context.node.config().data_dir / "seen-1/revision/revision"), seen_(read_seen(file_)) {
+    : context_(context),
+      file_(context.node.config().data_dir / "seen-1/revision/revision"),
+      authority_(authority_checksum(context.node)),
+      seen_(read_seen(file_)) {
   context.catalog.on_edition([this] {
     if (first_revision_ == 0) first_revision_ = context_.catalog.replica().revision();
   });
 }
 
 bool CatalogMemory::has_gone_back(ClusterId catalog) const {
-  return seen_.catalog() == catalog && seen_.revision() > first_revision_;
+  return (seen_.catalog() == catalog && seen_.revision() > first_revision_) ||
+         std::ranges::count(seen_.former_catalogs(), catalog) > 0;
 }
 
 bool CatalogMemory::has_run_on_another(ClusterId catalog) const {
@@ -56,6 +73,8 @@ bool CatalogMemory::has_run_on_another(ClusterId catalog) const {
 void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const {
   const std::string identity = std::to_string(catalog);
   if (directory.identity != identity) txn.puts.push_back({keys::kIdentity, identity});
+  if (!directory.authorities.contains(authority_))
+    txn.puts.push_back({keys::kAuthorities + std::to_string(authority_)});
   const bool was_used = !directory.datasets.empty() || !directory.gateway_urls.empty();
   if (directory.identity.empty() && !was_used) txn.puts.push_back({keys::kOrigin, identity});
   // A catalog of 0.2.0 looks just like its back-up, and a new cluster's like one that was founded again, unless this
@@ -65,10 +84,31 @@ void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Tx
   plan_start(directory, is_another || has_gone_back(catalog) ? StartSign::loss : otherwise, txn);
 }
 
+// Puts back some of the holders, or one of the revocations, that the catalog has forgotten. False if there are none.
+bool CatalogMemory::plan_holders(const Directory& directory, Txn& txn) const {
+  if (!directory.authorities.contains(seen_.authority())) return false;  // The folder has served another cluster.
+  for (const auto& [name, holder] : seen_.holders()) {
+    if (holder.revoked() || directory.holders.contains(name) || txn.puts.size() == kMaxTxnOperations / 2) continue;
+    record::Holder record = holder;
+    record.set_id(directory.holders.size() + txn.puts.size());
+    txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
+  }
+  if (!txn.puts.empty()) {
+    plan_loss(txn);
+    return true;
+  }
+  return std::ranges::any_of(seen_.holders(), [&](const auto& holder) {
+    return holder.second.revoked() && revoke_holder_again(directory, holder.first, txn);
+  });
+}
+
 Async<> CatalogMemory::remind(ClusterId catalog) {
   if (has_reminded_) co_return;
   const std::function mark = [&](const Directory& directory, Txn& txn) { plan_marks(catalog, directory, txn); };
   co_await context_.catalog.edit(mark);
+  bool has_more = true;
+  const std::function add = [&](const Directory& directory, Txn& txn) { has_more = plan_holders(directory, txn); };
+  while (has_more) co_await context_.catalog.edit(add);
   if (has_gone_back(catalog)) spdlog::warn("the catalog has gone back in time since this gateway last ran");
   has_reminded_ = true;
   spawn(context_.node.loop(), keep_noting(catalog));
@@ -78,12 +118,20 @@ Async<> CatalogMemory::keep_noting(ClusterId catalog) {
   asio::thread_pool disk(1);  // One that hangs must not take a worker with it.
   record::SeenRevision seen;
   seen.set_catalog(catalog);
+  seen.set_authority(authority_);
+  for (const ClusterId former : seen_.former_catalogs()) {
+    if (former != catalog) seen.add_former_catalogs(former);
+  }
+  if (has_run_on_another(catalog)) seen.add_former_catalogs(seen_.catalog());
+  Revision edition = -1;
   const auto write = [&] { return write_seen(file_, seen); };
   for (bool is_written = false;; co_await sleep_for(is_written ? kTurn : kRetryPause)) {
     // However far a catalog that has gone back gets meanwhile, the next run must know.
     const Revision revision = context_.catalog.was_replaced() ? INT64_MAX : context_.catalog.replica().revision();
     if (is_written && seen.revision() == revision) continue;
     seen.set_revision(revision);
+    const Directory& directory = context_.catalog.directory();
+    if (std::exchange(edition, directory.edition) != directory.edition) note_holders(directory, seen);
     is_written = co_await run_on(disk, write);
   }
 }

@@ -4,8 +4,8 @@
 
 namespace dlvr {
 
-// Which catalog this gateway last saw, and how far that had got, on its own disk. Members with old disks can take the
-// catalog back in time without knowing it. See journal/bugs/absent-member-is-outvoted.md.
+// Which catalog this gateway last saw, how far that had got, and its holders, on its own disk. Members with old disks
+// can take the catalog back in time without knowing it. See journal/bugs/absent-member-is-outvoted.md.
 class CatalogMemory {
  public:
   explicit CatalogMemory(Context& context);
@@ -18,10 +18,12 @@ class CatalogMemory {
   bool has_run_on_another(ClusterId catalog) const;
   bool has_gone_back(ClusterId catalog) const;
   void plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const;
+  bool plan_holders(const Directory& directory, Txn& txn) const;
   Async<> keep_noting(ClusterId catalog);
 
   Context& context_;
   const std::filesystem::path file_;
+  const uint64_t authority_;
   const record::SeenRevision seen_;  // By an earlier run.
   Revision first_revision_ = 0;      // That this run has read.
   bool has_reminded_ = false;

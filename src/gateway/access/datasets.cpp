@@ -5,6 +5,7 @@
 #include "catalog/records/families.h"
 #include "catalog/records/keys.h"
 #include "catalog/records/ready_marks.h"
+#include "catalog/records/recovering.h"
 #include "common/base/secret.h"
 #include "common/protocol/append_request.h"
 #include "common/protocol/combining.h"
@@ -48,7 +49,8 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
   validate(description);
   const std::string subject = subject_of(description.name);
   bool has_room = false;
-  const auto put = [&](const DatasetEntry& dataset, const Directory& directory, Txn& txn) {
+  const auto put = [&](DatasetEntry& dataset, const Directory& directory, Txn& txn) {
+    stamp(dataset, directory);
     require_room_for(dataset, directory);
     txn.puts.push_back({keys::kDatasets + description.name, dataset.encode()});
     if (!std::exchange(has_room, true)) context.room.claim(txn.puts.back().value.size());
@@ -56,11 +58,13 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     if (const auto found = directory.datasets.find(description.name); found != directory.datasets.end()) {
       DatasetEntry dataset = *found->second;
+      if (is_closed(directory, dataset) && are_names_in_doubt(directory)) throw closed_meanwhile();
       require_same_description(dataset.description, dataset.appended, description);
       record_new_fills(dataset.description, description);
       if (!description.beside.empty()) put_beside(description.beside, directory, dataset);
       if (dataset.description == found->second->description && dataset.family == found->second->family) return;
       permit.require_for(keys::kDatasets + description.name, directory);
+      if (is_closed(directory, dataset)) throw closed_meanwhile();
       return put(dataset, directory, txn);
     }
     if (revocations.is_pending(subject)) return;  // Some gateway may still draw the name's last bearer.
@@ -93,34 +97,39 @@ Async<DatasetState> state_of(Context& context, DatasetPtr dataset) {
 }
 
 Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, Permit permit) {
-  co_await context.catalog.catch_up();
-  const auto found = context.catalog.directory().datasets.find(name);
-  const DatasetPtr dataset = found == context.catalog.directory().datasets.end() ? nullptr : found->second;
+  const DatasetPtr dataset =
+      context.catalog.directory().datasets.contains(name) ? context.known_dataset(name, 0) : nullptr;
   const std::optional<DatasetId> meant = permit.terms().dataset;
   if (dataset && meant && dataset->id != *meant) {
     throw Fault(FaultKind::conflict, "dataset_replaced", "another dataset has that name now, and it is kept");
   }
-  co_await delete_dataset(context, revocations, name, dataset, permit);
-  if (!dataset) throw context.denial(no_such_dataset(name));
-}
-
-// Repair's director has the holders drop the blocks.
-Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, DatasetPtr dataset,
-                       Permit permit) {
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
-    if (!dataset || !directory.find(dataset->id)) return std::nullopt;
+    const DatasetPtr latest = dataset ? directory.find(dataset->id) : nullptr;
+    if (!latest) return std::nullopt;
     permit.require_for(keys::kDatasets + name, directory);
-    txn.deletes.push_back({keys::kDatasets + name});
-    for (const std::string& table : {keys::kReplicas, keys::kSummaries, keys::kLayouts, keys::kReady}) {
-      txn.deletes.push_back(KeyRange::under(keys::of(table, dataset->id)));
-    }
-    txn.puts.push_back({keys::of(keys::kDeleted, dataset->id)});
-    record::Revocation revocation;
-    revocation.set_dataset(dataset->id);
-    return revocation;
+    return plan_deletion(directory, deletion_of(latest->id, latest->stamp), txn);
   };
   co_await revocations.withdraw(subject_of(name), plan);
   co_await context.notes.spread();
+  if (!dataset) throw context.denial(no_such_dataset(name));
+}
+
+std::optional<record::Revocation> plan_deletion(const Directory& directory, const record::Deletion& deletion,
+                                                Txn& txn) {
+  const DatasetId id = deletion.dataset();
+  const DatasetPtr dataset = directory.find(id);
+  const bool is_known = directory.deleted.contains(id) && directory.deleted.at(id) >= deletion.stamp();
+  if (is_known || (dataset && dataset->stamp > deletion.stamp())) return std::nullopt;
+  txn.puts.push_back({keys::of(keys::kDeleted, id), deletion.SerializeAsString()});
+  if (!dataset) return std::nullopt;
+  txn.deletes.push_back({keys::kDatasets + dataset->description.name});
+  for (const std::string& table : {keys::kReplicas, keys::kSummaries, keys::kLayouts, keys::kReady, keys::kKept}) {
+    txn.deletes.push_back(KeyRange::under(keys::of(table, id)));
+  }
+  record::Revocation revocation;
+  revocation.set_dataset(id);
+  revocation.set_stamp(deletion.stamp());
+  return revocation;
 }
 
 }  // namespace dlvr

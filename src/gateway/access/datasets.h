@@ -11,8 +11,10 @@ void require_room_for(const DatasetEntry& dataset, const Directory& directory);
 
 Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dataset description, Permit permit);
 Async<DatasetState> state_of(Context& context, DatasetPtr dataset);
+// Catch up with the catalog first.
 Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, Permit permit);
-// Does nothing if it is gone already, or null, but wait until the last deletion under `name` holds everywhere.
-Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, DatasetPtr dataset, Permit permit);
+// Adds nothing if the catalog has it already, or has the dataset with a stamp that it does not cover. Gives a
+// revocation if it takes the dataset off the record. Repair's director then has the holders drop the blocks.
+std::optional<record::Revocation> plan_deletion(const Directory& directory, const record::Deletion& deletion, Txn& txn);
 
 }  // namespace dlvr

@@ -1,6 +1,7 @@
 #include "gateway/access/retiring.h"
 
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 #include "common/protocol/dataset.h"
 #include "gateway/access/revoking.h"
 #include "gateway/access/timely_edit.h"
@@ -76,6 +77,7 @@ Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permi
                       " is a gateway, and only holders can be revoked: `dlvr retire` it, and if its keys are lost, "
                       "make a new site");
     }
+    if (known != directory.holders.end()) plan_giving_up(directory, known->second.id(), txn);
     return shut_out_holder(directory, holder, txn);
   };
   co_await revocations.withdraw("holder/" + holder, plan);

@@ -46,10 +46,10 @@ void RevocationCopies::follow_directory() {
 bool RevocationCopies::has_heard_enough() const {
   if (had_heard_enough_ || !context_.catalog.directory().recovering) return true;
   const Witnesses present = session_.present_holders();
-  const auto is_awaited = [this](HolderId id) {
-    return !heard_.contains(id) && !context_.roster.find(id)->has_failed();
-  };
-  return is_half_of(present, heard_) || (heard_.size() >= kCopies && std::ranges::none_of(present, is_awaited));
+  const auto has_answered = [this](HolderId id) { return heard_.contains(id) || with_gaps_.contains(id); };
+  const auto is_awaited = [&](HolderId id) { return !has_answered(id) && !context_.roster.find(id)->has_failed(); };
+  return is_half_of(present, heard_) || (heard_.size() >= kCopies && std::ranges::none_of(present, is_awaited)) ||
+         (!present.empty() && std::ranges::all_of(present, has_answered));
 }
 
 Async<> RevocationCopies::require_heard(const char* reason) {
@@ -109,7 +109,8 @@ Async<> RevocationCopies::ask(HolderId holder, Told& told) {
     if (!holders_.contains(name)) learn_of_holder(revocation);
   }
   if (reply.message.are_the_same()) told.tokens_had = asked;
-  heard_.insert(holder);
+  with_gaps_.erase(holder);
+  (reply.message.has_gaps() ? with_gaps_ : heard_).insert(holder);
   answered_.notify_all();
 }
 
@@ -128,7 +129,10 @@ Async<> RevocationCopies::keep_told(HolderId holder, ConnectionPtr connection) {
     } catch (const Fault& fault) {
       spdlog::debug("asking a holder for lost tokens: {}", fault.what());
     }
-    co_await grew_.wait(Clock::now() + (is_first || told->kept < in_order_.size() ? kRetryPause : kLookAgain));
+    const bool may_learn_more = with_gaps_.contains(holder) && context_.catalog.directory().recovering;
+    const size_t known = in_order_.size();
+    co_await grew_.wait(Clock::now() + (is_first || may_learn_more || told->kept < known ? kRetryPause : kLookAgain));
+    is_first |= may_learn_more && in_order_.size() == known;
   }
 }
 

@@ -22,7 +22,8 @@ class RevocationCopies {
   bool is_lost(const std::string& hash) const { return reported_tokens_.contains(hash); }
 
   // While the catalog may have gone back, waits a little for the answers of half of the holders, or of three if all
-  // others are down. Throws an unavailable Fault with this reason if they do not come.
+  // others are down. One whose folder has gaps counts only once all have answered.
+  // Throws an unavailable Fault with this reason if they do not come.
   Async<> require_heard(const char* reason);
 
   // Returns once the live holders have all that the replica shows, or have had a moment for it.
@@ -60,8 +61,8 @@ class RevocationCopies {
   Time grew_at_;
   GrantChecker grants_;
   std::map<HolderId, std::shared_ptr<Told>> told_;
-  std::set<HolderId> heard_;
-  bool had_heard_enough_ = false;  // For good, since a recovery puts absent holders on record.
+  std::set<HolderId> heard_, with_gaps_;  // The second have answered too, but may have lost what they were told.
+  bool had_heard_enough_ = false;         // For good, since a recovery puts absent holders on record.
   std::set<std::string> reported_tokens_, reported_holders_;
   Signal grew_, answered_;
 };

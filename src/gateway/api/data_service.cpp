@@ -82,6 +82,7 @@ struct DataService::Parts {
     Freshness freshness{};
     if (is_complete(path)) {
       freshness = co_await context.catalog.try_catch_up();
+      co_await recovery.await_names();
     } else {
       freshness = co_await context.catalog.catch_up_unless_down();
       co_await recovery.await_first_pass();
@@ -204,6 +205,7 @@ struct DataService::Parts {
   Async<ReadyTimestep> read_timestep(DatasetPtr dataset, std::optional<uint32_t> timestep) {
     if (!timestep) co_await context.block_table(dataset, 0);
     if (!timestep && !knows_first_ready(dataset->id)) co_await context.catalog.load(dataset->id);
+    if (!timestep) context.require_ready_known(*dataset, /*needs_all=*/false);
     const BlockTable block_table = co_await context.block_table(dataset, or_first_ready(timestep, dataset->id));
     if (!block_table.is_complete()) {
       throw context.denial({FaultKind::conflict, "not_ready",
@@ -239,6 +241,7 @@ DataService::DataService(Node& node, asio::thread_pool& workers, std::function<d
     : parts_(std::make_unique<Parts>(node, workers)) {
   parts_->context.link_bytes_per_s = std::move(link_bytes_per_s);
   node.add_health_check([this] { return parts_->lease.is_valid() ? "" : parts_->lease.trouble(); });
+  node.add_health_check([this] { return parts_->recovery.is_hearing_names() ? "still listing the holders" : ""; });
   add_status_metrics(parts_->context);
   spawn(node.loop(), end_drains_of_earlier_releases(parts_->context, parts_->revocations));
   node.metrics().gauge("dlvr_timesteps_in_memory", "Ready timesteps whose summaries are in memory.",
@@ -303,6 +306,7 @@ Async<DatasetState> DataService::create_dataset(Dataset description, Permit perm
 Async<std::pair<DatasetState, uint32_t>> DataService::append(std::string name, AppendRequest request, Permit permit) {
   co_await parts_->context.catalog.catch_up();
   co_await parts_->recovery.await_first_pass();
+  co_await parts_->recovery.require_back(name, 0);
   const DatasetPtr dataset = parts_->context.known_dataset(name, 0);
   co_await parts_->recovery.require_open(dataset);
   const auto grown = co_await append_timesteps(parts_->context, std::move(name), std::move(request), permit);
@@ -316,6 +320,14 @@ Async<DatasetState> DataService::dataset(BlockPath path) {
   co_return std::move(described.value);
 }
 
+Async<DatasetState> DataService::whole_dataset(BlockPath path) {
+  co_await parts_->recovery.await_first_pass();
+  const DatasetPtr found = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, 0);
+  co_await parts_->context.catalog.load(found->id);
+  parts_->context.require_ready_known(*found, /*needs_all=*/true);
+  co_return co_await dataset(std::move(path));
+}
+
 Async<Listing<DatasetState>> DataService::describe(BlockPath path) {
   const Listing<DatasetPtr> found = co_await parts_->fresh_dataset(path);
   DatasetState state = co_await state_of(parts_->context, found.value);
@@ -326,6 +338,7 @@ Async<Listing<std::vector<DatasetState>>> DataService::datasets() {
   const Freshness freshness = co_await parts_->context.catalog.try_catch_up();
   co_await parts_->recovery.await_first_pass();
   co_await parts_->lease.require();
+  parts_->context.require_known_names();
   const auto by_name = parts_->context.catalog.directory().datasets;
   std::vector<DatasetState> states;
   states.reserve(by_name.size());
@@ -334,7 +347,9 @@ Async<Listing<std::vector<DatasetState>>> DataService::datasets() {
 }
 
 Async<void> DataService::delete_dataset(std::string name, Permit permit) {
-  return dlvr::delete_dataset(parts_->context, parts_->revocations, std::move(name), std::move(permit));
+  co_await parts_->context.catalog.catch_up();
+  co_await parts_->recovery.require_back(name, 0);
+  co_await dlvr::delete_dataset(parts_->context, parts_->revocations, std::move(name), std::move(permit));
 }
 
 Async<Listing<SavedBlocks>> DataService::saved_blocks(BlockPath path, bool check_copies) {
@@ -363,8 +378,19 @@ Async<size_t> DataService::transfer_bytes(BlockPath& path) {
   co_return upload_bytes(found, path.block, path.last.value_or(path.block));
 }
 
+Async<size_t> DataService::expected_upload_bytes(BlockPath& path) {
+  try {
+    co_return co_await transfer_bytes(path);
+  } catch (const Fault& fault) {
+    if (fault.reason != "not_recovered") throw;
+  }
+  co_await parts_->recovery.require_back(path.dataset, path.timestep, path.dataset_id);
+  co_return co_await transfer_bytes(path);
+}
+
 Async<void> DataService::save_block(BlockPath path, std::string upload, Permit permit) {
   co_await parts_->context.catalog.catch_up();
+  co_await parts_->recovery.require_back(path.dataset, path.timestep, path.dataset_id);
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
   const BlockId last = path.last.value_or(path.block);
@@ -387,6 +413,8 @@ Async<std::string> DataService::read_box(BlockPath path, LevelBox box, std::func
 }
 
 Async<std::string> DataService::reduce(const ReductionRequest& request, const ReductionHooks& hooks) {
+  co_await parts_->recovery.await_names();
+  if (request.timesteps.empty()) co_await parts_->recovery.await_first_pass();
   co_await parts_->lease.require();
   co_return co_await dlvr::reduce(parts_->context, request, hooks);
 }

@@ -85,12 +85,16 @@ class DataService {
   Async<DatasetState> dataset(BlockPath path);
   Async<Listing<DatasetState>> describe(BlockPath path);
   Async<Listing<std::vector<DatasetState>>> datasets();
+  // As dataset(), for a caller that takes `ready` for all that was saved.
+  Async<DatasetState> whole_dataset(BlockPath path);
   Async<void> delete_dataset(std::string name, Permit permit);
 
   Async<Listing<SavedBlocks>> saved_blocks(BlockPath path, bool check_copies);
 
   // How long the body of this block's upload must be. Ties the path to the dataset that has its name now.
   Async<size_t> transfer_bytes(BlockPath& path);
+  // The same, but what is not recovered yet is a 503, since a 409 tells a loader that other bytes are saved.
+  Async<size_t> expected_upload_bytes(BlockPath& path);
   Async<void> save_block(BlockPath path, std::string upload, Permit permit);
   // After transfer_bytes(), which has caught up with the catalog.
   Async<std::string> read_block(BlockPath path);

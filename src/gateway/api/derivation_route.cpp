@@ -88,7 +88,7 @@ Async<std::optional<DatasetState>> find(DataService& data, std::string name) {
     const BlockPath path{std::move(name)};
     co_return co_await data.dataset(path);
   } catch (const Fault& fault) {
-    if (fault.kind != FaultKind::not_found) throw;
+    if (fault.kind != FaultKind::not_found && fault.reason != "not_recovered") throw;  // Creating it checks the name.
   }
   co_return std::nullopt;
 }
@@ -121,7 +121,8 @@ Async<Answer> post_derivation(Call& call) {
   std::vector<DatasetState> sources;
   for (const std::string& name : derivation.inputs.names) {
     const BlockPath path{name};
-    sources.push_back(co_await data.dataset(path));
+    Async<DatasetState> source = derivation.timesteps.empty() ? data.whole_dataset(path) : data.dataset(path);
+    sources.push_back(co_await std::move(source));
   }
   const auto plan = [&] {
     derivation.describe(sources);

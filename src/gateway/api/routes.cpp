@@ -335,7 +335,7 @@ Async<size_t> admit_body(const Route& route, Call& call, std::optional<uint64_t>
   call.upload = block_path(call);
   // Whoever has given up on it may have meant an earlier dataset of that name.
   if (!call.upload.dataset_id) call.permit.narrow({.is_given_up = hang_up_of(call.caller)});
-  const size_t wanted = co_await call.api.data.transfer_bytes(call.upload);
+  const size_t wanted = co_await call.api.data.expected_upload_bytes(call.upload);
   if (stated_bytes.value_or(wanted) != wanted) {
     throw Fault(FaultKind::bad_input, "bad_block",
                 fmt::format("the body must be {} bytes, not {}: block {} as float32, with a margin of {} voxels",

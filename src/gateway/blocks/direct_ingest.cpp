@@ -106,6 +106,7 @@ Async<wire::IngestPlan> plan_ingest(Context& context, Recovery& recovery, Layout
     throw Fault(FaultKind::bad_input, "bad_input", "this `dlvr` is older than the cluster. Upgrade the command.");
   }
   co_await context.catalog.catch_up();
+  co_await recovery.require_back(request.dataset(), request.timestep(), request.dataset_id());
   const DatasetPtr dataset =
       co_await find_same_dataset(context, request.dataset(), request.dataset_id(), request.timestep());
   const UploadTarget target{dataset, request.timestep(), std::move(permit)};
@@ -130,6 +131,7 @@ Async<wire::IngestReceipt> commit_ingest(Context& context, Recovery& recovery, w
     throw Fault(FaultKind::too_large, "too_large", "blocks: at most " + std::to_string(kMaxCommitBlocks) + " a commit");
   }
   co_await context.catalog.catch_up();
+  co_await recovery.require_back(commit.dataset(), commit.timestep(), commit.dataset_id());
   const DatasetPtr dataset =
       co_await find_same_dataset(context, commit.dataset(), commit.dataset_id(), commit.timestep());
   const UploadTarget target{dataset, commit.timestep(), std::move(permit)};

@@ -7,6 +7,11 @@ namespace {
 
 void require_same(const Directory& directory, const std::string& name, DatasetId id) {
   const auto found = directory.datasets.find(name);
+  if (directory.recovering && !directory.deleted.contains(id) &&
+      (found == directory.datasets.end() || found->second->id != id)) {
+    throw Fault(FaultKind::conflict, "not_recovered",
+                fmt::format("the catalog is recovering, and that \"{}\" is not back yet: see `dlvr status`", name));
+  }
   if (found == directory.datasets.end()) {
     throw Fault(FaultKind::not_found, "no_such_dataset",
                 fmt::format("the dataset \"{}\" has been deleted in the meantime", name));

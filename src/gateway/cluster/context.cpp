@@ -27,7 +27,9 @@ Context::Context(Node& node, asio::thread_pool& prompt_workers, asio::thread_poo
       certificate_expiry(own_certificate_expiry(node.config())),
       writer(node.loop(), catalog),
       roster(node, catalog),
-      notes(node, catalog, roster, [this] { return directs(); }) {
+      notes(
+          node, catalog, roster, [this] { return directs(); },
+          [this] { return has_reminded_catalog && catalog.is_up() && !catalog.directory().recovering; }) {
   spawn(node.loop(), scrub_catalog(catalog, members, [this] { return directs(); }));
   spawn(node.loop(), keep_ready_marks(catalog, [this] { return directs(); }));
 }
@@ -44,12 +46,34 @@ Async<DatasetPtr> Context::find_dataset(std::string name, uint32_t timestep) {
 DatasetPtr Context::known_dataset(const std::string& name, uint32_t timestep) const {
   const auto found = catalog.directory().datasets.find(name);
   if (found == catalog.directory().datasets.end()) throw denial(no_such_dataset(name));
+  if (is_closed(catalog.directory(), *found->second)) require_known_names();
   if (const auto timesteps = found->second->description.timesteps; timestep >= timesteps) {
     throw denial({FaultKind::not_found, "no_such_timestep",
                   fmt::format("timestep: there is no {}, as this dataset's last is {}", timestep, timesteps - 1)},
                  found->second);
   }
   return found->second;
+}
+
+void Context::require_known_names() const {
+  if (!are_names_in_doubt(catalog.directory())) return;
+  throw Fault(
+      FaultKind::conflict, "not_recovered",
+      "the catalog is recovering, and has yet to hear which datasets were deleted or replaced: see `dlvr status`");
+}
+
+void Context::require_ready_known(const DatasetEntry& dataset, bool needs_all) const {
+  const Directory& directory = catalog.directory();
+  if (!is_closed(directory, dataset)) return;
+  const std::vector<uint32_t> ready = catalog.replica().ready_timesteps(dataset.id);
+  const bool knows_all = !directory.is_lost && ready.size() == dataset.description.timesteps;
+  const bool knows_first = !directory.is_lost || (!ready.empty() && ready.front() == 0);
+  if (needs_all ? knows_all : knows_first) return;
+  throw Fault(
+      FaultKind::conflict, "not_recovered",
+      fmt::format("the catalog is recovering, and may lack timesteps of \"{}\": name those that you want, or see "
+                  "`dlvr status`",
+                  dataset.description.name));
 }
 
 Fault Context::denial(const Fault& absence, const DatasetPtr& dataset) const {

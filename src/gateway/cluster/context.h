@@ -22,8 +22,12 @@ struct Context {
   Async<DatasetPtr> find_dataset(std::string name);
   // The same, and the dataset must have this timestep.
   Async<DatasetPtr> find_dataset(std::string name, uint32_t timestep);
-  // The same, from the replica as it is.
+  // The same, from the replica as it is. Every call finds its datasets through this, which refuses a name in doubt.
   DatasetPtr known_dataset(const std::string& name, uint32_t timestep) const;
+  // These throw "not_recovered". The second is for a call on a loaded dataset's first ready timestep, or on all of
+  // them.
+  void require_known_names() const;
+  void require_ready_known(const DatasetEntry& dataset, bool needs_all) const;
   // What to answer in place of `absence`, which says that the replica lacks a dataset, or something of this one.
   Fault denial(const Fault& absence, const DatasetPtr& dataset = nullptr) const;
   // Before an answer that must lack nothing. Catches up, or throws a Fault like from_memory()'s.

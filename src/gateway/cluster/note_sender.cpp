@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/records/recovering.h"
 #include "common/base/hash.h"
+#include "common/net/grant.h"
 #include "common/net/time_slice.h"
 
 namespace dlvr {
@@ -12,8 +14,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTurn = 500ms;
 constexpr Duration kSpreadPatience = 2s, kLookAgain = 100ms;
-constexpr Duration kCallTimeout = 30s;
+constexpr Duration kCallTimeout = 30s, kSignatureLifetime = 24h * 3650;
 constexpr int kNotesForEachCall = 32;
+constexpr size_t kSignaturesForEachStep = 4;  // Each takes a millisecond of the loop.
 constexpr size_t kBytesForEachCall = 1 << 20;
 constexpr size_t kMaxControlBytes = 16 << 10;
 
@@ -24,15 +27,32 @@ Value value_or_zero(const google::protobuf::Map<uint64_t, Value>& values, Datase
   return values.contains(dataset) ? values.at(dataset) : 0;
 }
 
+bool outlives(const NotedDatasets& noted, DatasetId dataset, uint64_t deletion) {
+  return noted.described.contains(dataset) && noted.described.at(dataset).growth.stamp > deletion;
+}
+
 }  // namespace
 
 uint64_t times_digest(const Dataset& dataset, uint32_t timesteps) {
   return dataset.times.empty() ? 0 : checksum(std::as_bytes(std::span(dataset.times).first(timesteps)));
 }
 
-Growth growth_of(const Dataset& dataset) {
-  const bool has_fills = dataset.conversion && dataset.conversion->fills;
-  return {dataset.timesteps, has_fills ? dataset.conversion->fills->size() : 0};
+Growth growth_of(const DatasetEntry& dataset) {
+  const std::optional<Conversion>& conversion = dataset.description.conversion;
+  std::set<double> fills;
+  if (conversion && conversion->fills) fills.insert(conversion->fills->begin(), conversion->fills->end());
+  return {dataset.description.timesteps, dataset.stamp, static_cast<uint32_t>(fills.size())};
+}
+
+NotedDatasets NotedDatasets::of(const wire::NotedDatasets& noted) {
+  NotedDatasets all{.unreadable = {noted.unreadable().begin(), noted.unreadable().end()}, .has_gaps = noted.has_gaps()};
+  for (const DatasetId dataset : noted.deleted()) all.deleted[dataset] = value_or_zero(noted.stamps(), dataset);
+  for (const auto& [dataset, version] : noted.described()) {
+    all.described[dataset] = {{version, value_or_zero(noted.stamps(), dataset), value_or_zero(noted.fills(), dataset)},
+                              value_or_zero(noted.times_digests(), dataset),
+                              value_or_zero(noted.name_checksums(), dataset)};
+  }
+  return all;
 }
 
 wire::DatasetNote note_of(const DatasetEntry& dataset) {
@@ -41,13 +61,15 @@ wire::DatasetNote note_of(const DatasetEntry& dataset) {
   note.set_name(dataset.description.name);
   note.set_record(dataset.record);
   note.set_version(dataset.description.timesteps);
-  note.set_fills(growth_of(dataset.description).second);
+  note.set_fills(growth_of(dataset).fills);
+  note.set_stamp(dataset.stamp);
   note.set_times_digest(times_digest(dataset.description, dataset.description.timesteps));
   return note;
 }
 
-NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge)
-    : node_(node), catalog_(catalog), roster_(roster) {
+NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge,
+                       std::function<bool()> is_sound)
+    : node_(node), catalog_(catalog), roster_(roster), is_sound_(std::move(is_sound)) {
   node.fleet().on_connect([this](const FleetMember& member) { noted_.erase(member.id); });
   catalog.on_edition([this] { follow_directory(); });
   spawn(node.loop(), run(std::move(is_in_charge)));
@@ -55,8 +77,6 @@ NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::functi
 
 void NoteSender::follow_directory() {
   const Directory& directory = catalog_.directory();
-  // A recovery may have revived a dataset.
-  if (std::exchange(recovered_, directory.recovered_revision) != recovered_) noted_.clear();
   times_digests_.clear();
   // Encoded lists can be joined, so one entry serves for all.
   wire::HolderList one;
@@ -75,26 +95,30 @@ void NoteSender::follow_directory() {
 
 // Its note is then all that tells its blocks from those of the same timesteps in the catalog, so it must stay.
 bool NoteSender::has_other_times(const Noted::Description& noted, const DatasetEntry& dataset) {
-  if (noted.times_digest == 0 || noted.version > dataset.description.timesteps) return false;
-  const auto [digest, is_new] = times_digests_.try_emplace({dataset.id, noted.version});
-  if (is_new) digest->second = times_digest(dataset.description, noted.version);
+  if (noted.times_digest == 0 || noted.growth.timesteps > dataset.description.timesteps) return false;
+  const auto [digest, is_new] = times_digests_.try_emplace({dataset.id, noted.growth.timesteps});
+  if (is_new) digest->second = times_digest(dataset.description, noted.growth.timesteps);
   return digest->second != noted.times_digest;
 }
 
 bool NoteSender::describes(const Noted& noted, const DatasetEntry& dataset) {
   const auto found = noted.described.find(dataset.id);
-  return found != noted.described.end() &&
-         Growth(found->second.version, found->second.fills) >= growth_of(dataset.description) &&
+  return found != noted.described.end() && !growth_of(dataset).is_ahead_of(found->second.growth) &&
          !has_other_times(found->second, dataset);
 }
 
 bool NoteSender::needs(const Noted& noted, const DatasetEntry& dataset) {
   const auto found = noted.described.find(dataset.id);
-  if (found == noted.described.end()) return !noted.deleted.contains(dataset.id);
+  // Its deletion is replaced only once a recovery has heard of it.
+  if (const auto deletion = noted.deleted.find(dataset.id); deletion != noted.deleted.end())
+    return dataset.stamp > deletion->second && catalog_.directory().kept.contains(dataset.id);
+  if (found == noted.described.end()) return true;
   const Noted::Description& has = found->second;
-  if (has.version > dataset.description.timesteps || has_other_times(has, dataset)) return false;
+  if (has.growth.timesteps > dataset.description.timesteps || has.growth.stamp > dataset.stamp ||
+      has_other_times(has, dataset))
+    return false;
   const bool is_renamed = has.name_checksum != 0 && has.name_checksum != checksum_of(dataset.description.name);
-  return Growth(has.version, has.fills) < growth_of(dataset.description) || is_renamed;
+  return growth_of(dataset).is_ahead_of(has.growth) || is_renamed;
 }
 
 Async<bool> NoteSender::describe(HolderId holder, DatasetId dataset) {
@@ -138,6 +162,25 @@ Async<bool> NoteSender::spread(bool is_needed) {
   }
 }
 
+std::set<HolderId> NoteSender::holders_with(Revision edition) const {
+  std::set<HolderId> holders;
+  for (const auto& [id, noted] : noted_) {
+    if (noted.edition >= edition) holders.insert(id);
+  }
+  return holders;
+}
+
+Async<> NoteSender::spare_outliving(HolderId holder, std::set<DatasetId>& deleted) {
+  if (deleted.empty()) co_return;
+  const wire::KeepDatasetNotes no_notes;
+  const auto reply = co_await roster_.call<wire::NotedDatasets>(holder, no_notes, Lane::control, kCallTimeout);
+  const NotedDatasets noted = NotedDatasets::of(reply.message);
+  const std::map<DatasetId, uint64_t>& deletions = catalog_.directory().deleted;
+  std::erase_if(deleted, [&](DatasetId id) {
+    return !deletions.contains(id) || noted.unreadable.contains(id) || outlives(noted, id, deletions.at(id));
+  });
+}
+
 bool NoteSender::is_up_to_date(HolderId holder, Revision edition) const {
   const auto noted = noted_.find(holder);
   return noted != noted_.end() && noted->second.edition >= edition;
@@ -146,18 +189,29 @@ bool NoteSender::is_up_to_date(HolderId holder, Revision edition) const {
 // Some of the notes that the holder lacks, if it lacks any.
 wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   wire::KeepDatasetNotes request;
-  const auto has_room = [&] {
-    return request.notes_size() < kNotesForEachCall && request.ByteSizeLong() < kBytesForEachCall;
+  const bool is_sound = is_sound_();
+  const auto may_add = [&](DatasetId dataset) {
+    return (is_sound || !noted.unreadable.contains(dataset)) && request.notes_size() < kNotesForEachCall &&
+           request.ByteSizeLong() < kBytesForEachCall;
   };
   for (const auto& [name, dataset] : catalog_.directory().datasets) {
-    if (needs(noted, *dataset) && has_room()) *request.add_notes() = note_of(*dataset);
+    if (needs(noted, *dataset) && may_add(dataset->id)) *request.add_notes() = note_of(*dataset);
   }
-  for (const DatasetId dataset : catalog_.directory().deleted) {
-    if (noted.deleted.contains(dataset) || !has_room()) continue;
+  const size_t most_proofs = proofs_.size() + kSignaturesForEachStep;
+  for (const auto& [dataset, stamp] : catalog_.directory().deleted) {
+    const bool is_known = noted.deleted.contains(dataset) && noted.deleted.at(dataset) >= stamp;
+    if (is_known || outlives(noted, dataset, stamp) || proofs_.size() == most_proofs || !may_add(dataset)) continue;
+    std::string& proof = proofs_[{dataset, stamp}];
+    if (proof.empty())
+      proof = sign_grant(node_.endpoint().credentials(), deletion_of(dataset, stamp), kSignatureLifetime);
     wire::DatasetNote& note = *request.add_notes();
     note.set_id(dataset);
     note.set_deleted(true);
+    note.set_stamp(stamp);
+    note.set_proof(proof);
   }
+  if (is_sound && !request.notes().empty()) request.set_is_sound(true);
+  if (is_sound && request.notes().empty()) request.set_closes_gaps(noted.has_gaps);
   // While holders first join there is nothing to recover.
   if (noted.holders_digest != holders_digest_ && !catalog_.directory().datasets.empty()) {
     // Parsing merges the two parts of the field.
@@ -176,20 +230,19 @@ Async<> NoteSender::send_missing(HolderId holder) {
     const Lane lane = request.ByteSizeLong() <= kMaxControlBytes ? Lane::control : Lane::bulk;
     const uint64_t holders_sent = request.holders().digest();
     const auto reply = co_await roster_.call<wire::NotedDatasets>(holder, std::move(request), lane, kCallTimeout);
-    const wire::NotedDatasets& has = reply.message;
-    Noted& noted = noted_[holder] = {.deleted = {has.deleted().begin(), has.deleted().end()},
-                                     .holders_digest = holders_sent != 0 ? holders_sent : has.holders_digest()};
-    for (const auto& [dataset, version] : has.described()) {
-      noted.described[dataset] = {version, value_or_zero(has.fills(), dataset),
-                                  value_or_zero(has.times_digests(), dataset),
-                                  value_or_zero(has.name_checksums(), dataset)};
-    }
+    noted_[holder] = {NotedDatasets::of(reply.message),
+                      holders_sent != 0 ? holders_sent : reply.message.holders_digest()};
   }
   if (Noted& noted = noted_.at(holder); missing(noted).ByteSizeLong() == 0)
     noted.edition = catalog_.directory().edition;
 }
 
 void NoteSender::start_updates() {
+  if (!std::exchange(was_sound_, is_sound_()) && was_sound_) {
+    for (auto& [id, noted] : noted_) {
+      if (noted.has_gaps || !noted.unreadable.empty()) noted.edition = 0;
+    }
+  }
   std::vector<HolderId> holders;
   for (const auto& [id, member] : roster_.members()) {
     if (member.has_failed() || is_up_to_date(id, catalog_.directory().edition)) continue;

@@ -12,18 +12,45 @@ namespace dlvr {
 // Of the times of a dataset's first `timesteps`. 0 if it has no times.
 uint64_t times_digest(const Dataset& dataset, uint32_t timesteps);
 
-// Its timesteps and its fill values. A record changes only by gaining some, so this orders its versions.
-using Growth = std::pair<uint32_t, uint32_t>;
-Growth growth_of(const Dataset& dataset);
-inline Growth growth_of(const wire::DatasetNote& note) { return {note.version(), note.fills()}; }
+// How far a dataset's record has got. After a restore, each of two records can be ahead of the other.
+struct Growth {
+  bool is_ahead_of(const Growth& other) const {
+    return timesteps > other.timesteps || stamp > other.stamp ||
+           (timesteps == other.timesteps && other.stamp == 0 && fills > other.fills);
+  }
+  auto operator<=>(const Growth&) const = default;
+
+  uint32_t timesteps = 0;
+  uint64_t stamp = 0;
+  uint32_t fills = 0;
+};
+Growth growth_of(const DatasetEntry& dataset);
+inline Growth growth_of(const wire::DatasetNote& note) { return {note.version(), note.stamp(), note.fills()}; }
+
+// A holder's wire::NotedDatasets.
+struct NotedDatasets {
+  struct Description {
+    Growth growth;
+    uint64_t times_digest = 0, name_checksum = 0;  // 0 if the holder has none.
+  };
+
+  static NotedDatasets of(const wire::NotedDatasets& noted);
+
+  std::map<DatasetId, Description> described;
+  std::map<DatasetId, uint64_t> deleted;  // With their stamps.
+  std::set<DatasetId> unreadable;
+  bool has_gaps = false;
+};
 
 wire::DatasetNote note_of(const DatasetEntry& dataset);
 
 // Gives holders a copy of each dataset's record, of each deletion and of the list of holders, for a recovery.
 class NoteSender {
  public:
-  // While `is_in_charge` gives true, it keeps every live holder up to date.
-  NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge);
+  // While `is_in_charge` gives true, it keeps every live holder up to date. `is_sound` tells whether the catalog is
+  // known to have lost nothing.
+  NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge,
+             std::function<bool()> is_sound);
 
   // Whether the holder has synced the dataset's record. Sends it first, if need be.
   Async<bool> describe(HolderId holder, DatasetId dataset);
@@ -31,16 +58,13 @@ class NoteSender {
   // Tells all holders of the datasets as they are now. Waits a moment at most, until all that are live know. Gives
   // whether holders in three groups do. If `is_needed`, it waits for that while enough are up and only slow.
   Async<bool> spread(bool is_needed = false);
+  // Those that lack nothing of this edition of the directory.
+  std::set<HolderId> holders_with(Revision edition) const;
+  // Takes out of `deleted` the datasets that this holder knows to have outlived their deletions.
+  Async<> spare_outliving(HolderId holder, std::set<DatasetId>& deleted);
 
  private:
-  struct Noted {
-    struct Description {
-      uint32_t version = 0, fills = 0;
-      uint64_t times_digest = 0, name_checksum = 0;  // 0 if the holder has none.
-    };
-
-    std::map<DatasetId, Description> described;
-    std::set<DatasetId> deleted;
+  struct Noted : NotedDatasets {
     uint64_t holders_digest = 0;
     Revision edition = 0;  // It lacks nothing of this edition of the directory.
   };
@@ -59,11 +83,13 @@ class NoteSender {
   Node& node_;
   Catalog& catalog_;
   Roster& roster_;
-  std::map<HolderId, Noted> noted_;  // As each holder has said, on its present connection.
+  std::function<bool()> is_sound_;
+  bool was_sound_ = false;
+  std::map<std::pair<DatasetId, uint64_t>, std::string> proofs_;  // Of deletions.
+  std::map<HolderId, Noted> noted_;                               // As each holder has said, on its present connection.
   std::map<std::pair<DatasetId, uint32_t>, uint64_t> times_digests_;  // By dataset and version.
   std::string holders_;  // A wire::HolderList without its digest. It is encoded once for all of them.
   uint64_t holders_digest_ = 0;
-  Revision recovered_ = 0;
   SingleFlight<HolderId> sending_;
   std::set<HolderId> updating_;
   Signal updated_;

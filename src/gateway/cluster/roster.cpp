@@ -1,5 +1,7 @@
 #include "gateway/cluster/roster.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cmath>
 
 #include "catalog/records/keys.h"
@@ -263,6 +265,13 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
            (!is_current || found->second.certificate_expires_s() == peer.expires_s);
   };
   const std::function plan = [this](const Directory& directory, Txn& txn) { record_joins(directory, txn); };
+  if (const uint64_t authority = request.message.other_authority(); authority != 0) {
+    co_await catalog_.catch_up();
+    if (!catalog_.directory().authorities.contains(authority)) {
+      spdlog::warn("holder {} is refused, since its folder has the data of another cluster", peer.name);
+      throw Fault(FaultKind::conflict, "other_cluster", "its folder has the data of another cluster");
+    }
+  }
   const Freshness freshness = co_await catalog_.try_catch_up();
   is_current = freshness == Freshness::current;  // A holder that is on record may return without the catalog.
   if (catalog_.was_replaced()) throw Etcd::restored();

@@ -34,6 +34,12 @@ FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> co
   return found;
 }
 
+bool may_have_been_saved(const FoundBlock& block, std::span<const HomeStanding> standings,
+                         std::set<int> unseen_groups) {
+  for (const HolderId holder : block.holders) unseen_groups.insert(standings[holder].group);
+  return block.has_receipt || unseen_groups.size() >= kCopies;
+}
+
 void add_heirs(std::vector<FoundBlock>& blocks, std::span<const FoundCopy> copies,
                std::span<const HomeStanding> standings) {
   for (const FoundCopy& copy : copies) {

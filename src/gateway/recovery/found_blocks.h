@@ -41,6 +41,10 @@ struct HomeStanding {
   bool draining = false, revoked = false;
 };
 
+// False only for what an upload has left that was never confirmed. The lack of a receipt does not show that, since a
+// crash or damage can take one. Copies that cannot have been in three groups do.
+bool may_have_been_saved(const FoundBlock& block, std::span<const HomeStanding> standings, std::set<int> unseen_groups);
+
 // Adds the holders that have come by these very contents. Takes out the revoked ones, and the blocks with no others.
 void add_heirs(std::vector<FoundBlock>& blocks, std::span<const FoundCopy> copies,
                std::span<const HomeStanding> standings);

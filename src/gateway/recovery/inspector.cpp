@@ -29,7 +29,9 @@ Async<bool> has_more_than_catalog(Context& context, HolderId holder) {
   const auto has_more = [&] {
     return has_newer_datasets(replica.directory(), survey) || std::ranges::any_of(unrecorded, is_unrecorded);
   };
-  if (has_more()) co_await context.catalog.catch_up();
+  if (!has_more()) co_return false;
+  co_await context.catalog.catch_up();
+  co_await context.catalog.load_all();  // Catching up may have read only the directory again.
   co_return has_more();
 }
 
@@ -39,7 +41,7 @@ Inspector::Inspector(Context& context) : context_(context) {
   context.node.fleet().on_connect([this](const FleetMember& member) { start(member.id); });
   context.node.fleet().on_liveness([this](const FleetMember& member) {
     // One that has only stalled is back on the same connection.
-    if (member.connection && is_written_off(context_.catalog.directory(), member.id)) start(member.id);
+    if (member.connection && was_written_off(context_.catalog.directory(), member.id)) start(member.id);
   });
 }
 
@@ -84,7 +86,7 @@ Async<> Inspector::keep_trying(HolderId holder) {
 
 Async<> Inspector::inspect(HolderId holder) {
   const bool has_more = co_await has_more_than_catalog(context_, holder);
-  if (!has_more && !is_written_off(context_.catalog.directory(), holder)) co_return;
+  if (!has_more && !was_written_off(context_.catalog.directory(), holder)) co_return;
   to_report_.insert(holder);
   std::set<HolderId> reported;
   const std::function plan = [&](const Directory& directory, Txn& txn) {

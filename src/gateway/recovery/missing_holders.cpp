@@ -7,7 +7,6 @@
 #include "common/net/address.h"
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
-#include "gateway/recovery/survey.h"
 
 namespace dlvr {
 namespace {
@@ -70,6 +69,19 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
   while (has_more) co_await context.catalog.edit(plan);
 }
 
+Async<> reopen_former_drains(Catalog& catalog) {
+  bool has_more = catalog.directory().is_lost;
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    for (auto [name, holder] : directory.holders) {
+      if (holder.revoked() || !is_released(holder) || txn.puts.size() == kMaxTxnOperations / 2) continue;
+      holder.set_emptying(true);
+      txn.puts.push_back({keys::kHolders + name, holder.SerializeAsString()});
+    }
+    has_more = !txn.puts.empty();
+  };
+  while (has_more) co_await catalog.edit(plan);
+}
+
 Async<> write_off_holders(Context& context, std::vector<std::string> names, bool accepts_loss, Permit permit) {
   co_await record_forgotten_holders(context, permit);
   const std::function plan = [&](const Directory& directory, Txn& txn) {
@@ -79,10 +91,15 @@ Async<> write_off_holders(Context& context, std::vector<std::string> names, bool
       if (!directory.holders.contains(name))
         throw Fault(FaultKind::not_found, "no_such_holder", "no holder is named " + name);
       const auto holder = static_cast<HolderId>(directory.holders.at(name).id());
-      if (directory.recovering ? !is_listed(directory, holder) : context.roster.find(holder)->has_failed())
-        (*write_offs.mutable_holders())[holder];
+      const bool is_missed =
+          directory.recovering ? !is_listed(directory, holder) : context.roster.find(holder)->has_failed();
+      if (!is_missed || is_written_off(directory, holder)) continue;
+      record::WriteOffs::WriteOff& write_off = (*write_offs.mutable_holders())[holder];
+      write_off.set_generation(directory.generation);
+      write_off.clear_loss_accepted();
     }
     for (auto& [holder, write_off] : *write_offs.mutable_holders()) {
+      if (write_off.generation() != directory.generation) continue;
       if (directory.is_lost) write_off.set_after_loss(true);
       if (accepts_loss) write_off.set_loss_accepted(true);
     }
@@ -102,6 +119,17 @@ MissedHolders missed_holders(const Directory& directory, const RecoveryReport& r
   return missed;
 }
 
+std::set<int> unseen_groups(const Context& context, const HolderSurvey& survey, const RecoveryReport& report) {
+  const Directory& directory = context.catalog.directory();
+  std::set<int> groups;
+  for (const auto& [id, member] : context.roster.members()) {
+    if (!directory.recovering || member.released || is_written_off(directory, id)) continue;
+    const bool is_missed = !is_listed(directory, id) && is_absent(context, id, report);
+    if (is_missed || survey.with_gaps.contains(id)) groups.insert(member.group);
+  }
+  return groups;
+}
+
 record::Recovering dated(record::Recovering state, Time began) {
   if (state.began_unix_ms() == 0) state.set_began_unix_ms(unix_ms(began));
   return state;
@@ -112,9 +140,13 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
   std::map<uint32_t, HolderStanding> by_id;
   for (const uint32_t id : state.doubted()) by_id[id].listing = HolderStanding::doubted;
   for (const uint32_t id : state.put_off()) by_id[id].listing = HolderStanding::put_off;
+  for (const uint32_t id : state.unreadable()) by_id[id].listing = HolderStanding::unreadable;
+  for (const uint32_t id : state.with_gaps()) by_id[id].has_gaps = true;
   for (const uint32_t id : state.listed()) by_id[id].listing = HolderStanding::listed;
-  for (const auto& [id, write_off] : directory.write_offs.holders())
+  for (const auto& [id, write_off] : directory.write_offs.holders()) {
+    if (!is_written_off(directory, id)) continue;
     by_id[id].write_off = write_off.loss_accepted() ? HolderStanding::loss_accepted : HolderStanding::written_off;
+  }
   const int64_t grace_ms = context.repair_grace() / std::chrono::milliseconds(1);
   for (const record::Repair::Absence& absence : directory.repair.absences()) {
     if (absence.since_unix_ms() + grace_ms < state.began_unix_ms())
@@ -122,7 +154,7 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
   }
   std::vector<HolderStanding> holders;
   for (const auto& [id, member] : context.roster.members()) {
-    if (member.released) continue;
+    if (member.released && by_id[id].write_off != HolderStanding::loss_accepted) continue;
     HolderStanding& holder = holders.emplace_back(by_id[id]);
     holder.name = member.link->name;
     holder.group = member.group;

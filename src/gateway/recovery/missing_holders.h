@@ -6,6 +6,7 @@
 #include "common/protocol/recovery_report.h"
 #include "gateway/access/permit.h"
 #include "gateway/cluster/context.h"
+#include "gateway/recovery/survey.h"
 #include "gateway/recovery/verdict.h"
 
 namespace dlvr {
@@ -13,8 +14,11 @@ namespace dlvr {
 // Puts on record the holders that others have notes of, but that have not joined this catalog.
 Async<> record_forgotten_holders(Context& context, const Permit& permit);
 
+// After a loss, a drain that 0.3.0 ended counts as unfinished, since it may have been cancelled since.
+Async<> reopen_former_drains(Catalog& catalog);
+
 // On the operator's word that their copies may be lost. It is undone for a holder that is listed after all.
-// `accepts_loss` is the same word for blocks that have all their copies on holders written off, now or earlier.
+// `accepts_loss` is the same word for blocks that have all their copies on holders written off in this generation.
 Async<> write_off_holders(Context& context, std::vector<std::string> names, bool accepts_loss, Permit permit);
 
 // Those that a pass has missed, and that may have what the catalog lacks.
@@ -22,6 +26,9 @@ struct MissedHolders {
   std::set<std::string> names, groups;
 };
 MissedHolders missed_holders(const Directory& directory, const RecoveryReport& report);
+
+// The groups in which a copy may lie unseen, or may have been lost.
+std::set<int> unseen_groups(const Context& context, const HolderSurvey& survey, const RecoveryReport& report);
 
 // Gives the state the time of its beginning, unless it has one.
 record::Recovering dated(record::Recovering state, Time began);

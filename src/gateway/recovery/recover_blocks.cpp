@@ -13,13 +13,15 @@
 #include "common/protocol/copy.h"
 #include "gateway/recovery/found_blocks.h"
 #include "gateway/recovery/missing_holders.h"
+#include "gateway/recovery/recover_datasets.h"
 
 namespace dlvr {
 namespace {
 
 constexpr size_t kTimestepsAtOnce = 4;  // So that no holder idles while the slowest ends a timestep.
 constexpr uint64_t kBytesForEachCall = 64 << 20;
-constexpr size_t kBlocksNamed = 10;
+constexpr size_t kBlocksNamed = 10, kHoldersAtOnce = 64;
+constexpr Duration kCallTimeout = std::chrono::seconds(60);
 // A drain that is stuck raises fences for ever, and must not stop a recovery. If it ends just before the write after
 // these, its heirs have the copies, and the audit that follows puts them on record.
 constexpr int kFencedTries = 10;
@@ -43,10 +45,9 @@ class TimestepRecovery {
     FoundBlocks found = co_await run_on(context_.workers, choose);
     warn(found.disputed, "were uploaded with different contents, and nothing tells which was saved");
     if (!found.disputed.empty() && !is_asked) survey_.put_off.insert(holders.begin(), holders.end());
-    const auto may_be_cut_short = [standings = home_standings()](const FoundBlock& block) {
-      return !block.has_receipt && has_vacancy(replicas_among(block.holders, standings));
-    };
-    if (!is_asked && !context_.catalog.directory().is_lost) std::erase_if(found.clear, may_be_cut_short);
+    const auto is_cut_short = [standings = home_standings(), unseen = unseen_groups(context_, survey_, report_)](
+                                  const FoundBlock& block) { return !may_have_been_saved(block, standings, unseen); };
+    if (!context_.catalog.directory().is_lost) std::erase_if(found.clear, is_cut_short);
     put_off_unproven(found.clear);
 
     std::vector<Wanted> wanted;
@@ -54,7 +55,11 @@ class TimestepRecovery {
     for (const FoundBlock& block : found.clear) wanted.push_back({&block, block.holders});
     while (!wanted.empty()) wanted = co_await summarize_round(std::move(wanted));
     warn(std::vector(unreadable_.begin(), unreadable_.end()), "could not be read on any holder");
-    std::erase_if(found.clear, [&](const FoundBlock& block) { return unreadable_.contains(block.block); });
+    std::erase_if(found.clear, [&](const FoundBlock& block) {
+      if (!unreadable_.contains(block.block)) return false;
+      survey_.unreadable.insert(block.holders.begin(), block.holders.end());
+      return true;
+    });
     co_await record(std::move(found.clear), holders, permit);
 
     const BlockTable after = co_await context_.block_table(dataset_, key_.timestep);
@@ -115,7 +120,8 @@ class TimestepRecovery {
   void put_off_unproven(std::vector<FoundBlock>& blocks) {
     const Directory& directory = context_.catalog.directory();
     const MissedHolders missed = missed_holders(directory, report_);
-    if (missed.groups.size() < (directory.is_lost ? 1 : kCopies)) return;
+    const size_t unseen = std::max(missed.groups.size(), unseen_groups(context_, survey_, report_).size());
+    if (missed.names.empty() || (!directory.is_lost && unseen < kCopies)) return;
     const size_t count = std::erase_if(blocks, [&](const FoundBlock& block) {
       const bool is_proven = block.has_receipt && !(directory.is_lost && missed.groups.size() >= kCopies);
       if (!is_proven) survey_.put_off.insert(block.holders.begin(), block.holders.end());
@@ -139,7 +145,9 @@ class TimestepRecovery {
       };
       if (context_.catalog.replica().is_loaded(key_) && std::ranges::any_of(blocks, shows_loss)) plan_loss(txn);
     };
-    if (std::ranges::any_of(blocks, &FoundBlock::has_receipt)) co_await context_.catalog.edit(mark);
+    if (std::ranges::none_of(blocks, &FoundBlock::has_receipt)) co_return;
+    co_await context_.catalog.edit(mark);
+    co_await settle_names(context_, survey_, report_);
   }
 
   bool is_deleted() const { return context_.catalog.directory().deleted.contains(key_.dataset); }
@@ -234,6 +242,31 @@ class TimestepRecovery {
   std::set<BlockId> unreadable_;
 };
 
+using HeldCopies = std::set<std::pair<HolderId, BlockKey>>;
+
+// A holder lists no copy that it cannot read, but its receipt tells of it.
+Async<> add_unreadable(Context& context, const HolderSurvey& survey, HeldCopies& copies, RecoveryReport& report) {
+  const std::function ask = [&](HolderId holder) -> Async<> {
+    const wire::ListUnreadable question;
+    const auto reply = co_await context.roster.fetch<wire::ReceiptsKept>(holder, question, kCallTimeout);
+    for (const BlockKey& key : from_wire(reply.message.blocks())) copies.emplace(holder, key);
+  };
+  std::vector<HolderId> holders = survey.answered;
+  std::erase_if(holders, [&](HolderId id) { return is_absent(context, id, report); });
+  co_await ask_each(context, holders, kHoldersAtOnce, ask, report);
+}
+
+void note_unreadable(const Replica& replica, const HeldCopies& copies, HolderSurvey& survey) {
+  const Directory& directory = replica.directory();
+  for (const auto& [holder, key] : copies) {
+    const bool is_unsaved = standing_of(replica.find(key.of), holder, key) == CopyStanding::unsaved;
+    if (is_unsaved && !directory.deleted.contains(key.of.dataset)) survey.unreadable.insert(holder);
+  }
+  for (const auto& [holder, dataset] : survey.unreadable_notes) {
+    if (directory.is_lost && !directory.deleted.contains(dataset)) survey.unreadable.insert(holder);
+  }
+}
+
 }  // namespace
 
 Async<> recover_blocks(Context& context, const Permit& permit, HolderSurvey& survey, bool is_asked,
@@ -261,7 +294,12 @@ Async<> recover_blocks(Context& context, const Permit& permit, HolderSurvey& sur
     }
     ++report.timesteps_done;
   };
+  HeldCopies unreadable;  // A disk may fail or come back meanwhile.
+  co_await add_unreadable(context, survey, unreadable, report);
   co_await for_each_index(open.size(), kTimestepsAtOnce, recover);
+  if (!open.empty()) co_await add_unreadable(context, survey, unreadable, report);
+  co_await context.catalog.load_all();
+  note_unreadable(context.catalog.replica(), unreadable, survey);
 }
 
 Async<> ask_for_audits(Catalog& catalog) {

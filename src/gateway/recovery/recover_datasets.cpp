@@ -7,8 +7,8 @@
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/protocol/convert.h"
-#include "gateway/access/datasets.h"
 #include "gateway/recovery/missing_holders.h"
+#include "gateway/recovery/recover_deletions.h"
 
 namespace dlvr {
 namespace {
@@ -28,69 +28,6 @@ std::optional<std::string> name_yielded_by(const DatasetEntry& dataset) {
   const bool is_whole = name != kUnknownName && name.size() < kKeptNameLength;
   if (!is_whole || stand_in_name(name, dataset.id) != present) return std::nullopt;
   return name;
-}
-
-// A deletion destroys voxels, so two holders that are wrong must not be enough. And if holders in three groups missed
-// it, a restored catalog may have saved blocks on them since.
-bool is_surely_deleted(const Context& context, const HolderSurvey::OfDataset& found, const RecoveryReport& report) {
-  if (found.deleted.size() < kCopies) return false;
-  const std::set<HolderId> aware(found.deleted.begin(), found.deleted.end());
-  std::set<int> unaware_groups;
-  for (const auto& [id, member] : context.roster.members()) {
-    const bool is_given_up = member.released || is_written_off(context.catalog.directory(), id);
-    if (!aware.contains(id) && !(is_given_up && is_absent(context, id, report))) unaware_groups.insert(member.group);
-  }
-  const auto is_with_the_aware = [&](const auto& timestep) {
-    return std::ranges::all_of(timestep.second, [&](HolderId holder) { return aware.contains(holder); });
-  };
-  return unaware_groups.size() < kCopies || std::ranges::all_of(found.timesteps, is_with_the_aware);
-}
-
-Async<> recover_deletions(Context& context, Revocations& revocations, const Permit& permit, const HolderSurvey& survey,
-                          RecoveryReport& report) {
-  for (const auto& [id, found] : survey.datasets) {
-    if (found.deleted.empty() || context.catalog.directory().deleted.contains(id)) continue;
-    const bool is_sure = is_surely_deleted(context, found, report);
-    const std::function mark = [&, id = id](const Directory& directory, Txn& txn) {
-      if (!directory.is_lost && !directory.deleted.contains(id) && (is_sure || directory.find(id))) plan_loss(txn);
-    };
-    co_await context.catalog.edit(mark);
-    if (!is_sure) continue;
-    if (const DatasetPtr dataset = context.catalog.directory().find(id)) {
-      co_await delete_dataset(context, revocations, dataset->description.name, dataset, permit);
-      std::erase(report.kept, dataset->description.name);
-      report.deleted.push_back(dataset->description.name);
-    }
-    const std::function plan = [&, id = id](const Directory& directory, Txn& txn) {
-      permit.require();
-      if (!directory.deleted.contains(id) && !directory.find(id)) txn.puts.push_back({keys::of(keys::kDeleted, id)});
-    };
-    co_await context.catalog.edit(plan);
-  }
-}
-
-// The holders that know a kept dataset as deleted would take no copies of it, and uploads would be refused. While a
-// holder is absent their notes stay, since it may yet confirm the deletion.
-Async<> revive_kept(Context& context, HolderSurvey& survey, RecoveryReport& report) {
-  const bool has_heard_all = missed_holders(context.catalog.directory(), report).names.empty();
-  for (const auto& [id, found] : survey.datasets) {
-    for (const HolderId holder : found.deleted) {
-      const DatasetPtr kept = context.catalog.directory().find(id);
-      if (!kept) break;
-      if (!has_heard_all) {
-        survey.put_off.insert(holder);
-        continue;
-      }
-      wire::KeepDatasetNotes request;
-      *request.add_notes() = note_of(*kept);
-      request.set_revive(true);
-      try {
-        co_await context.roster.call<wire::NotedDatasets>(holder, request, Lane::bulk, kCallTimeout);
-      } catch (const Fault&) {
-        note_absent(context, holder, report);
-      }
-    }
-  }
 }
 
 // Throws unless every gateway could read it.
@@ -139,8 +76,8 @@ Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurve
                                      RecoveryReport& report) {
   DatasetPtr newest = context.catalog.directory().find(id);
   for (const auto& [version, holders] : std::views::reverse(found.described)) {
-    if (newest && Growth(version.timesteps, version.fills) <= growth_of(newest->description) &&
-        version.times_digest == times_digest(newest->description, version.timesteps)) {
+    if (newest && version.growth <= growth_of(*newest) &&
+        version.times_digest == times_digest(newest->description, version.growth.timesteps)) {
       continue;
     }
     const DatasetPtr noted = co_await read_note(context, id, holders, report);
@@ -150,7 +87,7 @@ Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurve
     const std::optional<uint32_t> parting =
         newest ? first_other_time(newest->description, noted->description) : std::nullopt;
     if (!parting) {
-      if (!newest || growth_of(noted->description) > growth_of(newest->description)) newest = noted;
+      if (!newest || growth_of(*noted) > growth_of(*newest)) newest = noted;
       continue;
     }
     report.warnings.push_back(
@@ -186,21 +123,18 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
   std::vector<wire::DatasetNote> notes;
   for (auto& [id, found] : survey.datasets) {
     const Directory& directory = context.catalog.directory();
-    if (directory.deleted.contains(id)) continue;
+    if (directory.deleted.contains(id) && directory.deleted.at(id) >= found.newest_stamp()) continue;
     const DatasetPtr on_record = directory.find(id);
     if (!on_record && found.described.empty() && found.timesteps.empty()) continue;
     const DatasetPtr newest = co_await newest_description(context, id, found, report);
-    std::optional<wire::DatasetNote> note;
     if (!newest) {
-      note = co_await guess_note(context, id, found);
-    } else if (newest != on_record) {
-      note = note_of(*newest);
+      notes.push_back(co_await guess_note(context, id, found));
+      continue;
     }
-    if (!found.deleted.empty()) {
-      const std::string name = on_record ? on_record->description.name : note->name();
-      if (std::ranges::count(report.kept, name) == 0) report.kept.push_back(name);
-    }
-    if (note) notes.push_back(std::move(*note));
+    DatasetEntry merged = *newest;
+    merged.stamp = std::max({newest->stamp, found.newest_stamp(), on_record ? on_record->stamp : 0});
+    if (merged.stamp != newest->stamp) merged.record = merged.encode();
+    if (!on_record || growth_of(merged).is_ahead_of(growth_of(*on_record))) notes.push_back(note_of(merged));
   }
   co_return notes;
 }
@@ -208,6 +142,10 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
 // Its blocks come later, and no upload may take their places meanwhile.
 void put_back(const Directory& directory, const std::string& name, const wire::DatasetNote& note, Txn& txn) {
   txn.puts.push_back({keys::kDatasets + name, note.record()});
+  if (directory.deleted.contains(note.id())) {
+    txn.deletes.push_back({keys::of(keys::kDeleted, note.id())});
+    txn.puts.push_back({keys::of(keys::kKept, note.id())});
+  }
   if (!directory.is_lost) return plan_loss(txn);
   if (!directory.datasets.contains(name)) plan_closing(directory, txn);
 }
@@ -227,10 +165,12 @@ void warn_of_names(const Directory& directory, RecoveryReport& report) {
 
 }  // namespace
 
-Async<> give_names_back(Context& context, Revocations& revocations, const Permit& permit, RecoveryReport& report) {
+Async<> give_names_back(Context& context, Revocations& revocations, const Permit& permit,
+                        const std::optional<std::set<std::string>>& only, RecoveryReport& report) {
   std::map<std::string, std::vector<DatasetId>> claims;
   for (const auto& [present, dataset] : context.catalog.directory().datasets) {
-    if (const std::optional<std::string> name = name_yielded_by(*dataset)) claims[*name].push_back(dataset->id);
+    const std::optional<std::string> name = name_yielded_by(*dataset);
+    if (name && (!only || only->contains(*name))) claims[*name].push_back(dataset->id);
   }
   for (const auto& claim : claims) {
     const std::string& name = claim.first;
@@ -249,13 +189,15 @@ Async<> give_names_back(Context& context, Revocations& revocations, const Permit
     const DatasetPtr renamed = context.catalog.directory().find(claim.second[0]);
     if (renamed && renamed->description.name == name) report.datasets.push_back(name);
   }
-  warn_of_names(context.catalog.directory(), report);
+  if (!only) warn_of_names(context.catalog.directory(), report);
   if (!claims.empty()) co_await context.notes.spread();
 }
 
 Async<> recover_datasets(Context& context, Revocations& revocations, const Permit& permit, HolderSurvey& survey,
                          RecoveryReport& report) {
+  const auto deleted_before = std::ssize(report.deleted);
   co_await recover_deletions(context, revocations, permit, survey, report);
+  const std::optional freed = std::set(report.deleted.begin() + deleted_before, report.deleted.end());
   const std::vector<wire::DatasetNote> notes = co_await missing_notes(context, survey, report);
   for (const wire::DatasetNote& note : notes) {
     // Of two that claim a name, the one that more holders know as deleted yields it.
@@ -267,10 +209,11 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
     std::string name;
     const std::function plan = [&](const Directory& directory, Txn& txn) {
       permit.require();
-      if (directory.deleted.contains(note.id())) return;
+      if (directory.deleted.contains(note.id()) && directory.deleted.at(note.id()) >= note.stamp()) return;
       if (const DatasetPtr shorter = directory.find(note.id())) {
-        if (growth_of(shorter->description) >= growth_of(note)) return;
-        if (first_other_time(shorter->description, dataset_of(note, note.id())->description)) {
+        if (!growth_of(note).is_ahead_of(growth_of(*shorter))) return;
+        if (shorter->stamp > note.stamp() ||
+            first_other_time(shorter->description, dataset_of(note, note.id())->description)) {
           throw Fault(FaultKind::conflict, "dataset_exists", shorter->description.name + " has grown meanwhile");
         }
         return put_back(directory, shorter->description.name, note, txn);
@@ -286,8 +229,23 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
     co_await context.catalog.edit(plan);
     if (!name.empty()) report.datasets.push_back(name);
   }
-  co_await revive_kept(context, survey, report);
-  if (!notes.empty()) co_await context.notes.spread();
+  co_await keep_undeleted(context, survey, report);
+  co_await give_names_back(context, revocations, permit, freed, report);
+  co_await settle_names(context, survey, report);
+  if (!notes.empty() || !freed->empty()) co_await context.notes.spread();
+}
+
+Async<> settle_names(Context& context, const HolderSurvey& survey, const RecoveryReport& report) {
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    if (!directory.recovering || !directory.has_names_in_doubt || directory.generation != survey.generation) return;
+    record::Recovering state = dated(*directory.recovering, Clock::now());
+    for (const HolderId holder : survey.answered) {
+      if (!is_absent(context, holder, report)) state.add_put_off(holder);
+    }
+    state.mutable_with_gaps()->Add(survey.with_gaps.begin(), survey.with_gaps.end());
+    if (verdict_on(context, state).knows_names) txn.deletes.push_back({keys::kNamesInDoubt});
+  };
+  if (context.catalog.directory().has_names_in_doubt) co_await context.catalog.edit(plan);
 }
 
 }  // namespace dlvr

@@ -13,7 +13,11 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
                          RecoveryReport& report);
 
 // Gives each dataset that has had to take another name its own, if that is free now and no other claims it. Warns of
-// the others.
-Async<> give_names_back(Context& context, Revocations& revocations, const Permit& permit, RecoveryReport& report);
+// the others, unless it is `only` about some names.
+Async<> give_names_back(Context& context, Revocations& revocations, const Permit& permit,
+                        const std::optional<std::set<std::string>>& only, RecoveryReport& report);
+
+// Ends the doubt about names, if enough holders have answered. Their datasets and deletions must be on record.
+Async<> settle_names(Context& context, const HolderSurvey& survey, const RecoveryReport& report);
 
 }  // namespace dlvr

@@ -1,5 +1,6 @@
 #include "gateway/recovery/recovery.h"
 
+#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
@@ -8,6 +9,7 @@
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
+#include "gateway/recovery/recover_deletions.h"
 
 namespace dlvr {
 namespace {
@@ -21,6 +23,21 @@ constexpr Duration kReadPatience = 10s, kWritePatience = 15s;  // Loaders wait 3
 Fault still_recovering(std::string_view consequence, std::string_view remark) {
   return {FaultKind::unavailable, "recovering",
           fmt::format("the catalog is recovering, so {}: {}", consequence, remark)};
+}
+
+void set_member(google::protobuf::RepeatedField<uint32_t>& holders, HolderId holder, bool is_member) {
+  const auto found = std::ranges::find(holders, holder);
+  if (is_member && found == holders.end()) holders.Add(holder);
+  if (!is_member && found != holders.end()) holders.erase(found);
+}
+
+// A recovery has ended without these holders, so the rest of its generation need not wait for them.
+void carry_over(record::WriteOffs& write_offs, const Context& context) {
+  for (const auto& [id, member] : context.roster.members()) {
+    if (member.revoked) write_offs.mutable_holders()->erase(id);
+  }
+  for (auto& [id, write_off] : *write_offs.mutable_holders())
+    write_off.set_generation(context.catalog.directory().generation);
 }
 
 }  // namespace
@@ -66,10 +83,41 @@ void Recovery::add_to(ClusterStatus& status) const {
   status.awaited_holders = verdict().awaited;
 }
 
+bool Recovery::is_listing() const {
+  if (!context_.catalog.directory().recovering || !context_.catalog.is_up()) return false;
+  const RecoveryVerdict now = verdict();
+  return !now.to_list.empty() || now.is_over || are_holders_joining();
+}
+
 Async<> Recovery::await_listing(Time deadline) {
-  while (context_.catalog.directory().recovering && context_.catalog.is_up() && Clock::now() < deadline) {
-    if (const RecoveryVerdict now = verdict(); now.to_list.empty() && !now.is_over && !are_holders_joining()) break;
-    co_await sleep_for(kTurn);
+  while (Clock::now() < deadline && is_listing()) co_await sleep_for(kTurn);
+}
+
+bool Recovery::is_hearing_names() const {
+  return are_names_in_doubt(context_.catalog.directory()) && noticed_ && Clock::now() < *noticed_ + kReadPatience &&
+         is_listing();
+}
+
+Async<> Recovery::await_names() {
+  while (is_hearing_names()) co_await sleep_for(kTurn);
+}
+
+Async<> Recovery::require_back(std::string name, uint32_t timestep, std::optional<DatasetId> id) {
+  const Directory& directory = context_.catalog.directory();
+  const auto is_settled = [&] {
+    if (!directory.recovering || (id && directory.deleted.contains(*id))) return true;
+    const auto found = directory.datasets.find(name);
+    if (found == directory.datasets.end()) return false;
+    const DatasetEntry& dataset = *found->second;
+    return id.value_or(dataset.id) == dataset.id &&
+           (!is_closed(directory, dataset) ||
+            (!are_names_in_doubt(directory) && timestep < dataset.description.timesteps));
+  };
+  if (is_settled()) co_return;
+  co_await context_.catalog.catch_up();
+  for (const Time deadline = Clock::now() + kReadPatience; !is_settled(); co_await sleep_for(kTurn)) {
+    if (Clock::now() >= deadline || !is_listing())
+      throw still_recovering("it cannot tell yet what that dataset has", remark());
   }
 }
 
@@ -82,6 +130,16 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
   if (is_closed(directory, *dataset)) co_await await_listing(deadline);
   if (is_closed(directory, *dataset) && (directory.is_lost || !is_repeat))
     throw still_recovering("datasets from before that take no uploads", remark());
+  const std::function plan = [&](const Directory& now, Txn& txn) {
+    const DatasetPtr latest = now.find(dataset->id);
+    if (!latest || latest->generation == now.generation) return;
+    if (now.is_lost && is_closed(now, *latest)) throw closed_meanwhile();
+    DatasetEntry stamped = *latest;
+    stamp(stamped, now);
+    txn.puts.push_back({keys::kDatasets + stamped.description.name, stamped.encode()});
+    context_.room.claim(txn.puts.back().value.size());
+  };
+  if (dataset->generation != directory.generation) co_await context_.catalog.edit(plan);
 }
 
 Async<> Recovery::require_known_names() {
@@ -101,7 +159,7 @@ Async<> Recovery::run() {
                          (directory.is_lost ? context_.directs() : context_.catalog.is_up());
     if (!asked_ && !is_ours) continue;
     const std::pair now(directory.recovering_revision, verdict());
-    const bool has_failed = !trouble_.empty() || !now.second.to_list.empty();
+    const bool has_failed = !trouble_.empty() || !now.second.to_list.empty() || !now.second.cannot_read.empty();
     if (!asked_ && now == tried && !(has_failed && Clock::now() >= retry_at)) continue;
     tried = now;
     co_await make_passes(asked_);
@@ -112,6 +170,7 @@ Async<> Recovery::run() {
 Async<> Recovery::make_passes(std::optional<Permit> asked) {
   try {
     for (bool is_done = false; !is_done;) is_done = co_await make_pass(asked);
+    if (asked) co_await report_kept(context_.catalog, progress_);
     trouble_.clear();
   } catch (const Fault& fault) {
     trouble_ = fault.what();
@@ -122,7 +181,9 @@ Async<> Recovery::make_passes(std::optional<Permit> asked) {
   asked_.reset();
   report_ = std::exchange(progress_, {});
   for (const std::string& name : report_.kept)
-    report_.warnings.push_back(name + ": only some holders say that it was deleted, so it is kept");
+    report_.warnings.push_back(
+        name +
+        ": holders say that it was deleted, but it has been changed since or they cannot prove it, so it is kept");
   report_.failure = trouble_;
   report_.state = trouble_.empty() ? "done" : "failed";
   report_.awaited_holders = verdict().awaited;
@@ -140,16 +201,19 @@ Async<bool> Recovery::make_pass(const std::optional<Permit>& asked) {
   co_await record_forgotten_holders(context_, permit);
   HolderSurvey survey = co_await survey_holders(context_, progress_);
   co_await context_.catalog.catch_up();
+  co_await note_forgotten_deletions(context_.catalog, survey);
   if (are_holders_joining() && (directory.is_lost || has_newer_datasets(directory, survey))) {
     co_await sleep_for(holders_changed_ + kJoinsEndAfter - Clock::now());
     co_return false;
   }
   co_await recover_datasets(context_, revocations_, permit, survey, progress_);
   if (!asked && directory.is_lost && !context_.directs()) co_return true;
-  if (asked) co_await give_names_back(context_, revocations_, permit, progress_);
+  const std::optional<std::set<std::string>> all_names;
+  if (asked) co_await give_names_back(context_, revocations_, permit, all_names, progress_);
   const uint64_t blocks_before = progress_.blocks;
   co_await recover_blocks(context_, permit, survey, asked.has_value(), progress_);
   if (directory.is_lost || progress_.blocks > blocks_before) co_await ask_for_audits(context_.catalog);
+  co_await reopen_former_drains(context_.catalog);
   co_return co_await record_pass(survey, began_in);
 }
 
@@ -163,17 +227,21 @@ Async<bool> Recovery::record_pass(const HolderSurvey& survey, Revision began_in)
     record::WriteOffs write_offs = directory.write_offs;
     for (const HolderId holder : survey.answered) {
       if (is_absent(context_, holder, progress_)) continue;
-      if (!survey.put_off.contains(holder) || !directory.is_lost) {
-        if (!is_listed(directory, holder)) state.add_listed(holder);
-        write_offs.mutable_holders()->erase(holder);
-      } else if (std::ranges::count(state.put_off(), holder) == 0) {
-        state.add_put_off(holder);
-      }
+      const bool is_put_off = survey.put_off.contains(holder), is_unreadable = survey.unreadable.contains(holder);
+      set_member(*state.mutable_put_off(), holder, is_put_off && directory.is_lost);
+      set_member(*state.mutable_unreadable(), holder, is_unreadable);
+      set_member(*state.mutable_with_gaps(), holder,
+                 survey.with_gaps.contains(holder) || (is_put_off && !directory.is_lost));
+      if (is_unreadable || (is_put_off && directory.is_lost)) continue;
+      set_member(*state.mutable_listed(), holder, true);
+      write_offs.mutable_holders()->erase(holder);
     }
-    if (write_offs.holders_size() < directory.write_offs.holders_size())
+    const bool is_over = verdict_on(context_, state).is_over;
+    if (is_over) carry_over(write_offs, context_);
+    if (!google::protobuf::util::MessageDifferencer::Equals(write_offs, directory.write_offs))
       txn.puts.push_back({keys::kWriteOffs, write_offs.SerializeAsString()});
-    if (verdict_on(context_, state).is_over) {
-      txn.deletes = {{keys::kRecovering}, {keys::kLost}};
+    if (is_over) {
+      txn.deletes = {{keys::kRecovering}, {keys::kLost}, {keys::kNamesInDoubt}};
     } else if (state.SerializeAsString() != directory.recovering->SerializeAsString()) {
       txn.puts.push_back({keys::kRecovering, state.SerializeAsString()});
     }

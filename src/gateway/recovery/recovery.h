@@ -18,15 +18,22 @@ class Recovery {
  public:
   Recovery(Context& context, Revocations& revocations);
 
-  // Asks for a pass on the operator's behalf. That also takes copies with no receipt, and gives names back.
+  // Asks for a pass on the operator's behalf. That also gives up disputed blocks, and gives names back.
   void start(Permit permit);
   const RecoveryReport& report() const { return asked_ ? progress_ : report_; }
   void add_to(ClusterStatus& status) const;
 
   // For a caller that would otherwise deny something. It waits only in the state's first seconds.
   Async<> await_first_pass();
+  // The same, but only while names are in doubt, which is what is_hearing_names() tells.
+  Async<> await_names();
+  bool is_hearing_names() const;
+  // Before a change to a dataset. Where a look-up would say "not_recovered", this waits a while, and then throws an
+  // unavailable Fault.
+  Async<> require_back(std::string name, uint32_t timestep, std::optional<DatasetId> id = std::nullopt);
   // These two wait a while for the holders that are up, and then throw an unavailable Fault. The first is before adding
-  // to a dataset, and lets a repeat of what is on record pass unless a loss is known. The second is before creating
+  // to a dataset, and lets a repeat of what is on record pass unless a loss is known. It stamps the dataset.
+  // The second is before creating
   // one. Catch up with the catalog first.
   Async<> require_open(DatasetPtr dataset, bool is_repeat = false);
   Async<> require_known_names();
@@ -35,6 +42,7 @@ class Recovery {
   RecoveryVerdict verdict() const;
   std::string remark() const;
   bool are_holders_joining() const;
+  bool is_listing() const;
   Async<> await_listing(Time deadline);
   Async<> run();
   Async<> make_passes(std::optional<Permit> asked);

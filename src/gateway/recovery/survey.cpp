@@ -12,6 +12,12 @@ constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
+uint64_t HolderSurvey::OfDataset::newest_stamp() const {
+  uint64_t newest = 0;
+  for (const auto& [version, holders] : described) newest = std::max(newest, version.growth.stamp);
+  return newest;
+}
+
 Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   const wire::KeepDatasetNotes no_notes;
   const wire::SetAside no_marks;
@@ -20,14 +26,12 @@ Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   const auto noted = co_await roster.call<wire::NotedDatasets>(holder, no_notes, Lane::control, kCallTimeout);
   const auto marked = co_await roster.call<wire::CopiesSetAside>(holder, no_marks, Lane::control, kCallTimeout);
   for (const BlockKey& key : from_wire(marked.message.superseded())) survey.superseded.insert(key);
-  const std::set<DatasetId> deleted(noted.message.deleted().begin(), noted.message.deleted().end());
-  for (const DatasetId dataset : deleted) survey.datasets[dataset].deleted.push_back(holder);
-  for (const auto& [dataset, version] : noted.message.described()) {
-    const auto& digests = noted.message.times_digests();
-    const uint32_t fills = noted.message.fills().contains(dataset) ? noted.message.fills().at(dataset) : 0;
-    survey.datasets[dataset].described[{version, fills, digests.contains(dataset) ? digests.at(dataset) : 0}].push_back(
-        holder);
-  }
+  const NotedDatasets notes = NotedDatasets::of(noted.message);
+  for (const auto& [dataset, stamp] : notes.deleted) survey.datasets[dataset].deleted[holder] = stamp;
+  for (const auto& [dataset, note] : notes.described)
+    survey.datasets[dataset].described[{note.growth, note.times_digest}].push_back(holder);
+  if (notes.has_gaps || !notes.unreadable.empty()) survey.with_gaps.insert(holder);
+  for (const DatasetId dataset : notes.unreadable) survey.unreadable_notes.emplace(holder, dataset);
   for (const wire::TimestepDigest& digest : inventory.digests()) {
     survey.datasets[digest.of().dataset()].timesteps[digest.of().timestep()].push_back(holder);
   }
@@ -56,7 +60,7 @@ Async<> ask_each(const Context& context, std::span<const HolderId> holders, size
 
 Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report) {
   const std::vector<HolderId> holders = holders_to_ask(context.catalog.directory());
-  HolderSurvey survey;
+  HolderSurvey survey{.generation = context.catalog.directory().generation};
   const std::function ask = [&](HolderId holder) { return survey_holder(context.roster, holder, survey); };
   co_await ask_each(context, holders, kHoldersAtOnce, ask, report);
   report.holders += survey.answered.size();
@@ -73,13 +77,13 @@ Async<std::set<BlockKey>> read_receipts(Roster& roster, HolderId holder, Timeste
 
 bool has_newer_datasets(const Directory& directory, const HolderSurvey& survey) {
   std::map<DatasetId, Growth> on_record;
-  for (const auto& [name, dataset] : directory.datasets) on_record[dataset->id] = growth_of(dataset->description);
+  for (const auto& [name, dataset] : directory.datasets) on_record[dataset->id] = growth_of(*dataset);
   return std::ranges::any_of(survey.datasets, [&](const auto& entry) {
     const auto& [id, found] = entry;
-    if (!on_record.contains(id)) return !directory.deleted.contains(id);
-    const HolderSurvey::Version newest =
-        found.described.empty() ? HolderSurvey::Version() : found.described.rbegin()->first;
-    return !found.deleted.empty() || Growth(newest.timesteps, newest.fills) > on_record.at(id);
+    if (!on_record.contains(id))
+      return !directory.deleted.contains(id) || found.newest_stamp() > directory.deleted.at(id);
+    const auto is_ahead = [&](const auto& note) { return note.first.growth.is_ahead_of(on_record.at(entry.first)); };
+    return !found.deleted.empty() || std::ranges::any_of(found.described, is_ahead);
   });
 }
 

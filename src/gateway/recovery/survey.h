@@ -12,21 +12,26 @@ namespace dlvr {
 // What the holders have, in outline.
 struct HolderSurvey {
   struct Version {
-    uint32_t timesteps = 0, fills = 0;
+    Growth growth;
     uint64_t times_digest = 0;
     auto operator<=>(const Version&) const = default;
   };
 
   struct OfDataset {
+    uint64_t newest_stamp() const;  // Of any description.
+
     std::map<Version, std::vector<HolderId>> described;   // The holders whose notes say so.
-    std::vector<HolderId> deleted;                        // Likewise.
+    std::map<HolderId, uint64_t> deleted;                 // With the stamp that each one's note covers.
     std::map<uint32_t, std::vector<HolderId>> timesteps;  // The holders that have blocks of each.
   };
 
+  uint64_t generation = 0;  // In which it began.
   std::map<DatasetId, OfDataset> datasets;
   std::set<BlockKey> superseded;
+  std::set<std::pair<HolderId, DatasetId>> unreadable_notes;
   std::vector<HolderId> answered;
-  std::set<HolderId> put_off;  // Those of them that have something which cannot be settled yet.
+  std::set<HolderId> put_off;                // Those of them that have something which cannot be settled yet.
+  std::set<HolderId> unreadable, with_gaps;  // See HolderStanding.
 };
 
 // Those that are not revoked.
@@ -41,7 +46,7 @@ Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report);
 
 Async<std::set<BlockKey>> read_receipts(Roster& roster, HolderId holder, TimestepKey timestep);
 
-// Whether holders know of a dataset, a timestep or a deletion that the directory lacks.
+// Whether holders know of a dataset, an edit or a deletion that the directory lacks.
 bool has_newer_datasets(const Directory& directory, const HolderSurvey& survey);
 // The timesteps on record that are not whole, and that holders have blocks of.
 std::vector<TimestepKey> open_timesteps(const Replica& replica, const HolderSurvey& survey);

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "image/score/timestep.h"
@@ -20,10 +21,13 @@ bool is_silent(const HolderStanding& holder) { return !has_answered(holder); }
 bool is_needed(const HolderStanding& holder) { return holder.listing != listed && holder.write_off == kept; }
 bool is_given_up(const HolderStanding& holder) { return holder.listing != listed && holder.write_off != kept; }
 
-bool may_hide_a_loss(const HolderStanding& holder) { return is_silent(holder) && holder.write_off != loss_accepted; }
+bool shows_too_little(const HolderStanding& holder) { return is_silent(holder) || holder.has_gaps; }
+bool may_have_lost_copies(const HolderStanding& holder) { return is_given_up(holder) || holder.has_gaps; }
+bool may_yet_tell(const HolderStanding& holder) { return is_silent(holder) && holder.write_off != loss_accepted; }
+bool may_hide_a_loss(const HolderStanding& holder) { return may_yet_tell(holder) || holder.has_gaps; }
 
 bool counts_against_majority(const HolderStanding& holder) {
-  return may_hide_a_loss(holder) && holder.presence != long_gone;
+  return may_yet_tell(holder) && holder.presence != long_gone;
 }
 
 bool could_have_all_copies(std::span<const HolderStanding> holders, bool (*is_one)(const HolderStanding&)) {
@@ -38,22 +42,25 @@ bool could_have_all_copies(std::span<const HolderStanding> holders, bool (*is_on
 
 RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_lost) {
   RecoveryVerdict verdict;
-  const bool risks_blocks = could_have_all_copies(holders, is_given_up);
+  const bool risks_blocks = could_have_all_copies(holders, may_have_lost_copies);
   bool has_doubt = false;
   for (const HolderStanding& holder : holders) {
     if (holder.presence == up && is_silent(holder)) verdict.to_list.push_back(holder.name);
     if (holder.presence != up && is_needed(holder)) verdict.awaited.push_back(holder.name);
     if (risks_blocks && is_given_up(holder) && holder.write_off == written_off)
       verdict.need_accepting.push_back(holder.name);
-    has_doubt |= holder.listing == doubted && is_needed(holder);
+    if (holder.listing == unreadable && is_needed(holder)) verdict.cannot_read.push_back(holder.name);
+    has_doubt |= (holder.listing == doubted || holder.listing == unreadable) && is_needed(holder);
   }
-  const auto answered = std::ranges::count_if(holders, has_answered);
+  const auto answered = std::ranges::count_if(holders, std::not_fn(shows_too_little));
   const bool has_majority = answered > std::ranges::count_if(holders, counts_against_majority);
-  const bool would_show_any_block = answered > 0 && !could_have_all_copies(holders, is_silent);
+  const bool would_show_any_block = answered > 0 && !could_have_all_copies(holders, shows_too_little);
   const bool shows_no_loss = would_show_any_block || (has_majority && !could_have_all_copies(holders, may_hide_a_loss));
   const bool has_all = !holders.empty() && std::ranges::none_of(holders, is_needed) && verdict.need_accepting.empty();
   verdict.is_over = has_all || (!is_lost && !has_doubt && shows_no_loss);
-  verdict.knows_names = would_show_any_block || has_majority;  // Every holder that is up is told of a new dataset.
+  // Every holder that is up is told of a new dataset, and of a deletion.
+  verdict.knows_names =
+      would_show_any_block || has_majority || (!holders.empty() && std::ranges::none_of(holders, may_yet_tell));
   return verdict;
 }
 
@@ -64,9 +71,16 @@ std::string RecoveryVerdict::remark() const {
         to_list.empty() ? "" : "listing the holders' disks, and ", fmt::join(awaited, ","));
   }
   if (!to_list.empty() || is_over) return "listing the holders' disks";
+  if (!cannot_read.empty()) {
+    return fmt::format(
+        "holders cannot read all that they have saved. Mend their disks and restart them, or go on without that: "
+        "`dlvr recover --write-off {}`",
+        fmt::join(cannot_read, ","));
+  }
   if (!need_accepting.empty()) {
     return fmt::format(
-        "the holders that are written off ({}) may have all copies of some blocks. Start them, or run `dlvr recover "
+        "the holders that are written off ({}) may have the last copies of some blocks. Start them, or run `dlvr "
+        "recover "
         "--accept-loss`",
         fmt::join(need_accepting, ", "));
   }

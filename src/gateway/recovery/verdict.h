@@ -2,7 +2,8 @@
 //
 // A saved block leaves its receipt on three holders in three groups. After a known loss two of them may have been wiped
 // too, so every holder must be listed or written off. After a cold start with no sign of a loss, any one receipt would
-// be such a sign. So it is enough that the unlisted holders cannot have all three. No wait gives a holder up.
+// be such a sign. So it is enough that the unlisted holders cannot have all three. A holder with gaps shows no
+// more than an unlisted one. No wait gives a holder up.
 #pragma once
 
 #include <span>
@@ -15,8 +16,9 @@ namespace dlvr {
 struct HolderStanding {
   enum Listing {
     unlisted,
-    doubted,  // Unlisted, and it has shown something that the catalog lacks.
-    put_off,  // It has answered, but nothing tells yet whether some of its copies were saved.
+    doubted,     // Unlisted, and it has shown something that the catalog lacks.
+    put_off,     // It has answered, but nothing tells yet whether some of its copies were saved.
+    unreadable,  // It has answered, but cannot read a copy or a note that the catalog may lack.
     listed,
   };
   enum Presence {
@@ -31,6 +33,7 @@ struct HolderStanding {
   Listing listing = unlisted;
   Presence presence = up;
   WriteOff write_off = kept;
+  bool has_gaps = false;  // Its disk was emptied or is damaged, so it may have had what it does not show.
 };
 
 struct RecoveryVerdict {
@@ -39,6 +42,7 @@ struct RecoveryVerdict {
   std::vector<std::string> to_list;         // They are up, and have yet to answer.
   std::vector<std::string> awaited;         // They are down, and neither listed nor written off.
   std::vector<std::string> need_accepting;  // They are written off, and may have all copies of a block.
+  std::vector<std::string> cannot_read;
 
   // For a person: what it waits for, and what ends that.
   std::string remark() const;

@@ -69,6 +69,27 @@ TEST_F(Verdicts, WritingOffThreeGroupsMustBeAcceptedForEachHolder) {
   EXPECT_TRUE(after_loss().is_over);
 }
 
+TEST_F(Verdicts, EmptiedHoldersMayHaveHadTheOtherCopies) {
+  start(6, 1);
+  holders[1].has_gaps = true;
+  EXPECT_TRUE(after_cold_start().is_over);
+  holders[2].has_gaps = true;
+  EXPECT_FALSE(after_cold_start().is_over);
+  holders[0].write_off = written_off;
+  EXPECT_THAT(after_loss().need_accepting, ElementsAre("0"));
+  holders[0].listing = listed;
+  EXPECT_TRUE(after_loss().is_over);
+}
+
+TEST_F(Verdicts, ACopyThatCannotBeReadIsGivenUpOnlyByTheOperator) {
+  start(6, 0);
+  holders[4].listing = unreadable;
+  EXPECT_FALSE(after_cold_start().is_over);
+  EXPECT_THAT(after_loss().remark(), HasSubstr("`dlvr recover --write-off 4`"));
+  holders[4].write_off = written_off;
+  EXPECT_TRUE(after_loss().is_over);
+}
+
 TEST_F(Verdicts, CopiesThatArePutOffKeepItGoing) {
   start(6, 0);
   holders[4].listing = put_off;

@@ -141,6 +141,7 @@ class Reducer {
   Async<> find_ready_timesteps() {
     for (const DatasetPtr& dataset : datasets_) {
       co_await context_.catalog.load(dataset->id);
+      context_.require_ready_known(*dataset, request_.is_series);
       const std::vector<uint32_t> ready = context_.catalog.replica().ready_timesteps(dataset->id);
       if (dataset == datasets_[0]) timesteps_ = ready;
       std::erase_if(timesteps_, [&](uint32_t timestep) { return !std::ranges::binary_search(ready, timestep); });

@@ -83,6 +83,7 @@ Async<std::vector<BlockKey>> take_needed(Context& context, HolderId holder, cons
 
 // Runs after the fence. Gives what to set aside.
 Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit) {
+  co_await context.notes.spare_outliving(holder, audit.deleted);
   wire::DropData drop;
   drop.mutable_datasets()->Add(audit.deleted.begin(), audit.deleted.end());
   wire::SetAside aside;

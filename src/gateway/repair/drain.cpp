@@ -101,7 +101,7 @@ Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId
   try {
     const auto note = co_await context.roster.call<wire::DatasetNote>(leaver, question, Lane::bulk, kCallTimeout);
     const DatasetPtr on_record = context.catalog.directory().find(dataset);
-    if (on_record && growth_of(note.message) <= growth_of(on_record->description)) co_return;
+    if (on_record && !growth_of(note.message).is_ahead_of(growth_of(*on_record))) co_return;
     *notes.add_notes() = note.message;
   } catch (const Fault& fault) {
     if (fault.kind != FaultKind::not_found) throw;
@@ -380,7 +380,7 @@ Async<> end_drains_of_earlier_releases(Context& context, Revocations& revocation
   const Permit permit = Permit::of_cluster();
   for (Duration rest = kTurn;;) {
     co_await sleep_for(kTurn);
-    if (!context.directs()) continue;
+    if (!context.directs() || !context.has_reminded_catalog || context.catalog.directory().recovering) continue;
     std::vector<std::string> holders;
     for (const auto& [name, record] : context.catalog.directory().holders) {
       if (record.draining() && !record.emptying() && !record.revoked()) holders.push_back(name);

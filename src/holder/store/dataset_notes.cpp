@@ -11,44 +11,63 @@ namespace {
 
 std::string name_of(DatasetId dataset) { return fmt::format("{:016x}{}", dataset, DatasetNotes::kSuffix); }
 
-constexpr uint32_t kDeletion = UINT32_MAX;
-
 }  // namespace
 
 DatasetNotes::Outline DatasetNotes::outline_of(const wire::DatasetNote& note) {
-  return {note.deleted() ? kDeletion : note.version(), note.fills(), note.times_digest(),
-          checksum(std::as_bytes(std::span(note.name())))};
+  return {note.deleted(), note.version(),      note.fills(),
+          note.stamp(),   note.times_digest(), checksum(std::as_bytes(std::span(note.name())))};
+}
+
+bool DatasetNotes::Outline::gives_way_to(const Outline& other) const {
+  if (deleted) return other.stamp > stamp;
+  if (other.deleted) return other.stamp >= stamp;
+  return other.version >= version && other.stamp >= stamp &&
+         (other.version > version || other.stamp > stamp || other.fills > fills ||
+          other.name_checksum != name_checksum);
 }
 
 DatasetNotes::DatasetNotes(Disk& disk) : disk_(disk) {
   for (const std::string& name : disk.list()) {
-    wire::DatasetNote note;
-    if (name.ends_with(kSuffix) && read_note(disk, name, note) && name == name_of(note.id())) {
-      outlines_[note.id()] = outline_of(note);
-    }
+    const DatasetId dataset = std::strtoull(name.c_str(), nullptr, 16);
+    if (name.ends_with(kSuffix) && name == name_of(dataset)) unread_.insert(dataset);
   }
+  load_unread();
+}
+
+void DatasetNotes::load_unread() {
+  std::erase_if(unread_, [this](DatasetId dataset) {
+    wire::DatasetNote note;
+    const NoteState state = load_note(disk_, name_of(dataset), note);
+    if (state == NoteState::unreadable) return false;
+    if (state == NoteState::sound && note.id() == dataset) {
+      outlines_[dataset] = outline_of(note);
+    } else {
+      has_met_damage_ = true;
+    }
+    return true;
+  });
 }
 
 wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request) {
   const std::lock_guard lock(mutex_);
+  load_unread();
   for (const wire::DatasetNote& note : request.notes()) {
     const Outline outline = outline_of(note);
-    if (const auto found = outlines_.find(note.id()); found != outlines_.end()) {
-      const Outline& known = found->second;
-      const bool is_renamed = outline.rank == known.rank && outline.name_checksum != known.name_checksum;
-      const bool is_newer = std::pair(outline.rank, outline.fills) > std::pair(known.rank, known.fills);
-      if (!is_newer && !is_renamed && !(request.revive() && known.rank == kDeletion)) continue;
-    }
+    if (unread_.contains(note.id()) && !request.is_sound()) continue;
+    if (outlines_.contains(note.id()) && !outlines_.at(note.id()).gives_way_to(outline)) continue;
     write_note(disk_, name_of(note.id()), note);
     outlines_[note.id()] = outline;
+    unread_.erase(note.id());
   }
   wire::NotedDatasets noted;
+  noted.mutable_unreadable()->Add(unread_.begin(), unread_.end());
   for (const auto& [dataset, outline] : outlines_) {
-    if (outline.rank == kDeletion) {
+    if (outline.stamp != 0) (*noted.mutable_stamps())[dataset] = outline.stamp;
+    if (outline.deleted) {
       noted.add_deleted(dataset);
       continue;
     }
-    (*noted.mutable_described())[dataset] = outline.rank;
+    (*noted.mutable_described())[dataset] = outline.version;
     (*noted.mutable_name_checksums())[dataset] = outline.name_checksum;
     if (outline.fills != 0) (*noted.mutable_fills())[dataset] = outline.fills;
     if (outline.times_digest != 0) (*noted.mutable_times_digests())[dataset] = outline.times_digest;
@@ -59,7 +78,9 @@ wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request) {
 wire::DatasetNote DatasetNotes::read(DatasetId dataset) {
   const std::lock_guard lock(mutex_);
   wire::DatasetNote note;
-  if (read_note(disk_, name_of(dataset), note)) return note;
+  const NoteState state = load_note(disk_, name_of(dataset), note);
+  if (state == NoteState::sound) return note;
+  if (state == NoteState::unreadable) throw Fault(FaultKind::unavailable, "disk_failed", "the note cannot be read");
   throw Fault(FaultKind::not_found, "absent", "the holder has no good note of that dataset");
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "common/protocol/evidence.pb.h"
 #include "common/volume/keys.h"
@@ -17,8 +19,11 @@ class DatasetNotes {
   // Leaves out damaged files, so that a gateway sends those notes again.
   explicit DatasetNotes(Disk& disk);
 
-  // A deletion, a higher version, or the same with more fills or under another name replaces a description. Only a
-  // request to revive replaces a deletion.
+  // Whether it has left one out since this was last asked.
+  bool take_damage() { return has_met_damage_.exchange(false); }
+
+  // A description gives way to one that is behind it in nothing, or to a deletion that covers its stamp. A deletion
+  // gives way to any higher stamp. Tries the unreadable notes again.
   wire::NotedDatasets keep(const wire::KeepDatasetNotes& request);
 
   // Throws a not_found Fault if it has no good note.
@@ -26,15 +31,20 @@ class DatasetNotes {
 
  private:
   struct Outline {
-    uint32_t rank = 0;  // The note's version, or the highest of all for a deletion.
-    uint32_t fills = 0;
-    uint64_t times_digest = 0, name_checksum = 0;
+    bool gives_way_to(const Outline& other) const;
+
+    bool deleted = false;
+    uint32_t version = 0, fills = 0;
+    uint64_t stamp = 0, times_digest = 0, name_checksum = 0;
   };
   static Outline outline_of(const wire::DatasetNote& note);
+  void load_unread();
 
   Disk& disk_;
   std::mutex mutex_;
   std::map<DatasetId, Outline> outlines_;
+  std::set<DatasetId> unread_;
+  std::atomic<bool> has_met_damage_ = false;
 };
 
 }  // namespace dlvr

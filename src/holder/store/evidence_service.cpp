@@ -1,6 +1,7 @@
 #include "holder/store/evidence_service.h"
 
 #include "common/base/fault.h"
+#include "common/node/authority_checksum.h"
 #include "common/protocol/convert.h"
 #include "holder/store/note_file.h"
 #include "image/score/summary.h"
@@ -8,20 +9,12 @@
 namespace dlvr {
 namespace {
 
-enum class Work { reads, writes, notes };
+constexpr Duration kAdmissionPatience = std::chrono::seconds(3), kLookAgain = std::chrono::milliseconds(20);
 
-// `answer` runs on a worker.
-template <class Request, class Answer>
-void serve(Node& node, StorageWorkers& workers, Work kind, Answer answer, Lane reply_lane = Lane::control) {
-  using Reply = std::invoke_result_t<Answer, const Request&>;
-  const auto handler = [&workers, kind, answer](Incoming<Request> call) -> Async<Parcel<Reply>> {
-    const auto work = [&] { return Parcel<Reply>{answer(call.message)}; };
-    if (kind == Work::reads) co_return co_await workers.read(work);
-    const bool changes_nothing = call.message.ByteSizeLong() == 0;
-    if (kind == Work::notes || changes_nothing) co_return co_await workers.write_note(work);
-    co_return co_await workers.write(work);
-  };
-  node.router().serve<Request, Reply>(Role::gateway, handler, reply_lane);
+// A receipt also stays when its copy has been moved.
+bool may_have_unreadable_copies(Store& store) {
+  return store.usage().damaged_copies > 0 || !store.doubtful().empty() ||
+         std::ranges::any_of(store.disk().list(), [](const std::string& name) { return name.ends_with(".damaged"); });
 }
 
 wire::Geometry geometry_of(const Store& store, DatasetId dataset) {
@@ -53,8 +46,30 @@ wire::BlockSummaries summarize_blocks(StorageWorkers& workers, const wire::Summa
 
 }  // namespace
 
+Async<> require_admitted(const FolderNote& folder) {
+  for (const Time deadline = Clock::now() + kAdmissionPatience; folder.other_authority() != 0;) {
+    if (Clock::now() >= deadline) throw Fault(FaultKind::unavailable, "not_joined", "the holder has not joined yet");
+    co_await sleep_for(kLookAgain);
+  }
+}
+
+template <class Request, class Answer>
+void EvidenceService::serve(Node& node, StorageWorkers& workers, Work kind, Answer answer, Lane reply_lane) {
+  using Reply = std::invoke_result_t<Answer, const Request&>;
+  const auto handler = [this, &workers, kind, answer](Incoming<Request> call) -> Async<Parcel<Reply>> {
+    co_await require_admitted(folder_);
+    const auto work = [&] { return Parcel<Reply>{answer(call.message)}; };
+    if (kind == Work::reads) co_return co_await workers.read(work);
+    const bool changes_nothing = call.message.ByteSizeLong() == 0;
+    if (kind == Work::notes || changes_nothing) co_return co_await workers.write_note(work);
+    co_return co_await workers.write(work);
+  };
+  node.router().serve<Request, Reply>(Role::gateway, handler, reply_lane);
+}
+
 EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
-    : notes_(workers.store.disk()),
+    : folder_(workers.store.disk(), authority_checksum(node)),
+      notes_(workers.store.disk()),
       holders_(workers.store.disk()),
       receipts_(workers.store.disk()),
       marks_(workers.store, from_seconds(node.config().policy.orphan_age_s),
@@ -64,6 +79,9 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
     if (call.has_holders()) holders_.keep(call.holders());
     noted.set_holders_digest(holders_.digest());
     receipts_.complete(noted);
+    if (call.closes_gaps()) folder_.set_gaps(false);
+    if (notes_.take_damage()) folder_.set_gaps(true);
+    noted.set_has_gaps(folder_.has_gaps());
     return noted;
   });
   serve<wire::KeepReceipts>(node, workers, Work::notes, [this](const auto& call) {
@@ -72,6 +90,13 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
   });
   serve<wire::ReadReceipts>(
       node, workers, Work::reads, [this](const auto& call) { return receipts_.read(from_wire(call.of())); },
+      Lane::bulk);
+  serve<wire::ListUnreadable>(
+      node, workers, Work::reads,
+      [this, &store = workers.store](const auto& /*call*/) {
+        if (!may_have_unreadable_copies(store)) return wire::ReceiptsKept();
+        return receipts_.read_if([&](const BlockKey& key) { return !store.has(key); });
+      },
       Lane::bulk);
   serve<wire::ReadHolderList>(node, workers, Work::notes, [this](const auto& /*call*/) { return holders_.read(); });
   serve<wire::ReadDatasetNote>(node, workers, Work::reads, [this](const auto& call) { return notes_.read(call.id()); });

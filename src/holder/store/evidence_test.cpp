@@ -2,6 +2,7 @@
 
 #include "holder/store/dataset_notes.h"
 #include "holder/store/faulty_disk.h"
+#include "holder/store/folder_note.h"
 #include "holder/store/holder_notes.h"
 #include "holder/store/receipts.h"
 #include "holder/store/sample_blocks.h"
@@ -73,15 +74,39 @@ TEST(DatasetNotes, ANewNameReplacesTheSameVersion) {
   EXPECT_EQ(notes.read(7).name(), "name2");
 }
 
-TEST(DatasetNotes, ARevivalReplacesADeletionButNoHigherVersion) {
+TEST(DatasetNotes, ADeletionCoversOnlyTheStampsThatItKnew) {
   FaultyDisk disk;
   DatasetNotes notes(disk);
-  notes.keep(note_of(7, 0, "", true));
-  for (const uint32_t version : {2, 1}) {
-    wire::KeepDatasetNotes revival = note_of(7, version, "record");
-    revival.set_revive(true);
-    EXPECT_EQ(notes.keep(revival).described().at(7), 2);
-  }
+  const auto is_deleted_after = [&](bool deleted, uint64_t stamp) {
+    wire::KeepDatasetNotes request = note_of(7, 1, "", deleted);
+    request.mutable_notes(0)->set_stamp(stamp);
+    return !notes.keep(request).deleted().empty();
+  };
+  EXPECT_TRUE(is_deleted_after(true, 5));
+  EXPECT_TRUE(is_deleted_after(false, 5));
+  EXPECT_FALSE(is_deleted_after(false, 6));
+  EXPECT_FALSE(is_deleted_after(true, 5));
+  EXPECT_TRUE(is_deleted_after(true, 6));
+}
+
+TEST(DatasetNotes, OneThatCannotBeReadIsNeitherNoneNorReplacedByARecoveringCatalog) {
+  FaultyDisk disk;
+  DatasetNotes(disk).keep(note_of(7, 0, "", true));
+  disk.fail_reads(2, EIO);
+  DatasetNotes notes(disk);
+  EXPECT_THAT(notes.keep(note_of(7, 1, "restored")).unreadable(), ElementsAre(7));
+  EXPECT_THAT(notes.keep({}).deleted(), ElementsAre(7));
+}
+
+TEST(FolderNote, AnEmptyFolderHasGapsUntilTheyAreClosed) {
+  FaultyDisk disk;
+  FolderNote(disk, 1).note_joined();
+  DatasetNotes(disk).keep(note_of(7, 1, "record"));
+  EXPECT_TRUE(FolderNote(disk, 1).has_gaps());
+  FolderNote(disk, 1).set_gaps(false);
+  EXPECT_FALSE(FolderNote(disk, 1).has_gaps());
+  EXPECT_EQ(FolderNote(disk, 1).other_authority(), 0);
+  EXPECT_EQ(FolderNote(disk, 2).other_authority(), 1);
 }
 
 TEST(HolderNotes, ForgetNobody) {

@@ -23,8 +23,8 @@ constexpr Duration kTurn = 500ms;
 
 }  // namespace
 
-Joiner::Joiner(Node& node, std::function<float()> speed, std::filesystem::path gateways_file)
-    : node_(node), speed_(std::move(speed)), gateways_file_(std::move(gateways_file)) {
+Joiner::Joiner(Node& node, FolderNote& folder, std::function<float()> speed, std::filesystem::path gateways_file)
+    : node_(node), folder_(folder), speed_(std::move(speed)), gateways_file_(std::move(gateways_file)) {
   std::ifstream file(gateways_file_);
   for (std::string address; file >> address;) node.gateway_lines().add(kept_gateways_.emplace_back(address));
   spawn(node.loop(), keep_gateways());
@@ -66,6 +66,8 @@ Async<> Joiner::run() {
       if (joined) break;
       co_await sleep_for(pause);
     }
+    const auto note = [this] { folder_.note_joined(); };
+    co_await run_on(writer_, note);
     for (Time forgotten_at = Clock::now() + kDialPatience; !must_join_ && Clock::now() < forgotten_at;) {
       co_await sleep_for(kTurn);
       if (node_.gateway_lines().hears_any()) forgotten_at = Clock::now() + kRedialPatience;
@@ -80,6 +82,7 @@ Async<bool> Joiner::try_join(std::string gateway) {
     wire::Join join;
     join.set_address(node_.config().advertise);
     join.set_run(node_.endpoint().run());
+    join.set_other_authority(folder_.other_authority());
     join.set_speed(speed_());
     join.set_part_time(node_.config().holder.part_time);
     connection = co_await node_.endpoint().dial(gateway, Role::gateway, std::string());
@@ -88,6 +91,14 @@ Async<bool> Joiner::try_join(std::string gateway) {
     joined = true;
     refusal_.clear();
   } catch (const Fault& fault) {
+    if (fault.reason == "other_cluster") {
+      spdlog::error(
+          "{} has the data of another cluster: empty it, or choose another data_dir. If it is this cluster's, from "
+          "before a new site that the catalog has forgotten, delete only its file `{}`",
+          node_.config().data_dir.string(), FolderNote::kFileName);
+      spdlog::default_logger()->flush();
+      std::_Exit(1);
+    }
     if (fault.reason == "other_group" || fault.reason == "name_in_use") refusal_ = fault.what();
     const auto level = !connection ? spdlog::level::debug : refusal_.empty() ? spdlog::level::info : spdlog::level::err;
     spdlog::log(level, "could not join through {}: {}", gateway, fault.what());

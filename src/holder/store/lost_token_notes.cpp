@@ -1,5 +1,6 @@
 #include "holder/store/lost_token_notes.h"
 
+#include "holder/store/evidence_service.h"
 #include "holder/store/note_file.h"
 
 namespace dlvr {
@@ -19,9 +20,13 @@ void LostTokenNotes::add(const Message& message) {
   }
 }
 
-LostTokenNotes::LostTokenNotes(Node& node, StorageWorkers& workers, WriterLists& writers)
-    : workers_(workers), writers_(writers) {
-  if (wire::LostTokens note; read_note(workers.store.disk(), kFileName, note)) add(note);
+LostTokenNotes::LostTokenNotes(Node& node, StorageWorkers& workers, WriterLists& writers, FolderNote& folder)
+    : workers_(workers), writers_(writers), folder_(folder) {
+  wire::LostTokens note;
+  const NoteState state = load_note(workers.store.disk(), kFileName, note);
+  if (state == NoteState::damaged || state == NoteState::unreadable) folder.set_gaps(true);
+  is_unread_ = state == NoteState::unreadable;
+  add(note);
   saved_version_ = version_;
   node.router().serve<wire::AskLostTokens, wire::LostTokens>(Role::gateway,
                                                              [this](auto call) { return answer(std::move(call)); });
@@ -36,9 +41,12 @@ wire::LostTokens LostTokenNotes::all() const {
   return tokens;
 }
 
-Async<Parcel<wire::LostTokens>> LostTokenNotes::answer(Incoming<wire::AskLostTokens> call) const {
+Async<Parcel<wire::LostTokens>> LostTokenNotes::answer(Incoming<wire::AskLostTokens> call) {
+  co_await require_admitted(folder_);
+  if (is_unread_) co_await read_again();
   Parcel<wire::LostTokens> reply;
   reply.message = all();
+  reply.message.set_has_gaps(folder_.has_gaps());
   if (call.message.digest() == digest_) {
     reply.message.clear_hashes();
     reply.message.set_are_the_same(true);
@@ -55,7 +63,16 @@ Async<Parcel<wire::LostTokens>> LostTokenNotes::keep(Incoming<wire::KeepLostToke
   co_return reply;
 }
 
+Async<> LostTokenNotes::read_again() {
+  wire::LostTokens note;
+  const auto read = [&] { return read_note(workers_.store.disk(), kFileName, note); };
+  const bool is_read = co_await workers_.write_note(read);
+  if (is_read) is_unread_ = false;
+  add(note);
+}
+
 Async<> LostTokenNotes::save() {
+  if (is_unread_) co_await read_again();
   const wire::LostTokens note = all();
   const uint64_t version = version_;
   const auto write = [&] { write_note(workers_.store.disk(), kFileName, note); };

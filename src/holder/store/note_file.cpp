@@ -35,18 +35,23 @@ void write_note(Disk& disk, const std::string& name, const google::protobuf::Mes
   }
 }
 
-bool read_note(Disk& disk, const std::string& name, google::protobuf::Message& note) {
+NoteState load_note(Disk& disk, const std::string& name, google::protobuf::Message& note) {
+  NoteState state = NoteState::damaged;
   try {
     const auto file = disk.open(name, OpenMode::read);
     Head head;
-    if (!file->read(0, std::as_writable_bytes(std::span(&head, 1)))) return false;
-    if (head.magic != Head().magic || head.size > kMaxNoteBytes) return false;
-    std::string text(head.size, '\0');
-    const auto bytes = std::as_writable_bytes(std::span(text));
-    return file->read(sizeof head, bytes) && checksum(bytes) == head.sum && note.ParseFromString(text);
-  } catch (const std::system_error&) {
-    return false;
+    if (file->read(0, std::as_writable_bytes(std::span(&head, 1))) && head.magic == Head().magic &&
+        head.size <= kMaxNoteBytes) {
+      std::string text(head.size, '\0');
+      const auto bytes = std::as_writable_bytes(std::span(text));
+      if (file->read(sizeof head, bytes) && checksum(bytes) == head.sum && note.ParseFromString(text))
+        return NoteState::sound;
+    }
+  } catch (const std::system_error& error) {
+    state = error.code().value() == ENOENT ? NoteState::absent : NoteState::unreadable;
   }
+  note.Clear();
+  return state;
 }
 
 }  // namespace dlvr

@@ -97,6 +97,19 @@ wire::ReceiptsKept Receipts::read(const TimestepKey& timestep) const {
   return kept;
 }
 
+wire::ReceiptsKept Receipts::read_if(const std::function<bool(const BlockKey&)>& is_wanted) const {
+  std::unique_lock lock(mutex_);
+  const std::set<DatasetId> datasets = datasets_;
+  lock.unlock();
+  wire::ReceiptsKept kept;
+  for (const DatasetId dataset : datasets) {
+    for (const Receipt& receipt : receipts_in(disk_, dataset)) {
+      if (is_wanted(receipt.key(dataset))) add_key(*kept.mutable_blocks(), receipt.key(dataset));
+    }
+  }
+  return kept;
+}
+
 void Receipts::complete(const wire::NotedDatasets& noted) {
   const std::lock_guard lock(mutex_);
   for (const DatasetId dataset : noted.deleted()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <set>
 
@@ -20,9 +21,11 @@ class Receipts {
   // Returns once they are synced. Throws a Fault, "disk_failed".
   void keep(const wire::KeepReceipts& request);
 
-  // Leaves out those that are damaged or unreadable.
+  // Leaves out those that are damaged or unreadable, so the lack of one proves nothing.
   wire::ReceiptsKept read(const TimestepKey& timestep) const;
 
+  // Those of any dataset that `is_wanted` takes.
+  wire::ReceiptsKept read_if(const std::function<bool(const BlockKey&)>& is_wanted) const;
   // Drops the receipts of the datasets that `noted` has as deleted.
   void complete(const wire::NotedDatasets& noted);
 

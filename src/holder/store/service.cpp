@@ -45,7 +45,7 @@ class StorageService::Parts {
         workers_(store, heartbeat_.counting(std::move(pace))),
         copier_(node.endpoint(), workers_),
         evidence_(node, workers_),
-        lost_tokens_(node, workers_, writers_),
+        lost_tokens_(node, workers_, writers_, evidence_.folder()),
         watch_(node, store, std::move(start_again)) {
     serve({Role::gateway, Role::anonymous}, &Parts::put);
     serve({Role::gateway, Role::holder}, &Parts::read, Lane::bulk);
@@ -71,6 +71,8 @@ class StorageService::Parts {
     spawn(node.loop(), scrub_forever(workers_, watch_, scrub_period));
     spawn(node.loop(), settle_doubts_forever(workers_, watch_, scrub_period));
   }
+
+  FolderNote& folder_note() { return evidence_.folder(); }
 
  private:
   template <class Request, class Reply>
@@ -223,5 +225,7 @@ StorageService::StorageService(Node& node, Store& store, Pace pace, std::functio
     : parts_(std::make_unique<Parts>(node, store, std::move(pace), std::move(start_again))) {}
 
 StorageService::~StorageService() = default;
+
+FolderNote& StorageService::folder_note() const { return parts_->folder_note(); }
 
 }  // namespace dlvr

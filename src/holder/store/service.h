@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "common/node/node.h"
+#include "holder/store/folder_note.h"
 #include "holder/store/store.h"
 
 namespace dlvr {
@@ -14,6 +15,8 @@ class StorageService {
   // stopped before this goes.
   StorageService(Node& node, Store& store, Pace pace, std::function<void()> start_again);
   ~StorageService();
+
+  FolderNote& folder_note() const;
 
  private:
   class Parts;

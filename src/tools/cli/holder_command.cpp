@@ -36,7 +36,7 @@ void keep_freed_memory() {
   };
   ReduceService reducing(node, store, after_all_frames, [&] { return drawing.cores(); });
   Joiner joiner(
-      node, [&] { return drawing.load().usual_speed; },
+      node, storage.folder_note(), [&] { return drawing.load().usual_speed; },
       std::filesystem::path(config_file).replace_extension(".gateways"));
   take_short_turns();
   node.run();

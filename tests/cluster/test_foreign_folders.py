@@ -1,0 +1,32 @@
+"""A machine that has served another cluster brings nothing of it along."""
+
+from __future__ import annotations
+
+import shutil
+
+from harness import StartCluster, wait_for
+from test_generations import await_memory
+from uploads import Noise, status_of
+
+
+def test_folders_of_another_cluster_change_nothing(start_cluster: StartCluster) -> None:
+    trial, cluster = start_cluster(holders=5), start_cluster(holders=4)
+    trial.run("keys revoke", "h0")
+    Noise(trial, side=1, name="theirs").put_all()
+    await_memory(trial)
+    trial.down()
+    token = cluster.run("token create", "ada").stdout.strip()
+    holder, gateway = cluster.node("h3"), cluster.gateways[0]
+    for node in holder, gateway:
+        node.wipe()
+        shutil.copytree(trial.node(node.id).dir, node.dir, dirs_exist_ok=True)
+        node.restart()
+
+    wait_for(lambda: not holder.running or cluster.call("GET", "/v1/datasets/theirs").status == 200, "a verdict")
+    assert not holder.running and "has the data of another cluster" in holder.log.read_text()
+    cluster.wait_until_serving()
+    cluster.run("recover")
+    assert cluster.call("GET", "/v1/datasets", token=token).json() == []
+    assert len(status_of(cluster)["holders"]) == 4 and cluster.revoked() == []
+    assert list(holder.dir.glob("*.blocks")), "its files are left alone"
+    Noise(cluster, side=1).put_all()

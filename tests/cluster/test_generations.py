@@ -1,0 +1,164 @@
+"""What a catalog that has gone back remembers of holders and edits does not count against what happened since."""
+
+from __future__ import annotations
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from catalog_records import lose_catalog
+from harness import Cluster, StartCluster, dlvr, wait_for
+from record_release import DRAINED
+from test_forgetful_catalog import SERIES, only_these_run, put_images_back, restore, take_images
+from test_recovery import await_recovery, write_off
+from test_unheard_holders import NO_REPAIR
+from test_upgrade import RELEASES, fill_holders
+from test_void_tokens import verdicts_on
+from uploads import Noise, status_of
+
+
+def memory_of(cluster: Cluster) -> bytes:
+    return (cluster.gateways[0].dir / "seen-1/revision/revision").read_bytes()
+
+
+def await_memory(cluster: Cluster) -> None:
+    """Until the gateway's disk has all that has happened so far."""
+    for user in "first", "second":
+        before = wait_for(lambda: memory_of(cluster), "the gateway's note")
+        cluster.run("token create", user)
+        wait_for(lambda before=before: memory_of(cluster) != before, "the gateway's next note")
+
+
+def assert_awaits_the_first_three(cluster: Cluster, saved: Noise, other: Noise) -> None:
+    assert cluster.run("recover", check=False).returncode == 3
+    assert status_of(cluster)["awaited_holders"] == ["h0", "h1", "h2"]
+    assert (saved.get(0).status, other.put(0)) == (409, 503)
+    only_these_run(cluster, cluster.holders)
+    await_recovery(cluster)
+    saved.assert_reads_back()
+
+
+@pytest.mark.parametrize("loss", ["restored", "old images"])
+def test_write_offs_that_had_ended_do_not_come_back(start_cluster: StartCluster, loss: str) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    only_these_run(cluster, cluster.holders[3:])
+    write_off(cluster, cluster.holders[:3], "--accept-loss")
+    cluster.back_up(cluster.dir / "old.db") if loss == "restored" else take_images(cluster)
+    only_these_run(cluster, cluster.holders[:3])
+    saved.put_all()
+    (restore if loss == "restored" else put_images_back)(cluster, cluster.holders[3:])
+    assert_awaits_the_first_three(cluster, saved, other)
+
+
+GATEWAY_IS_WIPED = pytest.param(
+    "wiped", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the gateway knew")
+)
+
+
+@pytest.mark.parametrize("gateway_is", ["intact", GATEWAY_IS_WIPED])
+def test_holders_that_no_older_one_has_heard_of_are_awaited(start_cluster: StartCluster, gateway_is: str) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    for node in cluster.nodes:
+        node.wipe()
+    for node in cluster.catalog + cluster.gateways:
+        node.restart()
+    only_these_run(cluster, cluster.holders[3:])
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    saved.put_all()
+    await_memory(cluster)
+    if gateway_is == "wiped":
+        cluster.gateways[0].wipe()
+    restore(cluster, cluster.holders[3:])
+    assert_awaits_the_first_three(cluster, saved, other)
+
+
+def test_one_emptied_holder_ends_no_recovery(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=3)
+    saved = Noise(cluster, side=1).put_all()
+    await_memory(cluster)
+    cluster.gateways[0].kill()
+    cluster.holders[0].wipe()
+    only_these_run(cluster, cluster.holders[:1])
+    lose_catalog(cluster)
+    assert cluster.run("recover", check=False).returncode == 3
+    assert saved.get(0).status != 404
+    assert cluster.call("PUT", "/v1/datasets/noise", SERIES).status == 503
+    only_these_run(cluster, cluster.holders)
+    await_recovery(cluster)
+    saved.assert_reads_back()
+
+
+@pytest.mark.parametrize("gateway_is", ["intact", GATEWAY_IS_WIPED])
+def test_revoked_holders_that_start_first_after_a_restore_stay_out(
+    start_cluster: StartCluster, gateway_is: str
+) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=7)
+    Noise(cluster, side=1)
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[4:])
+    for holder in cluster.holders[:4]:
+        cluster.run("drain", "--no-wait", holder.id)
+    for holder in cluster.holders[:4]:
+        cluster.run("keys revoke", holder.id)
+    await_memory(cluster)
+    if gateway_is == "wiped":
+        cluster.gateways[0].wipe()
+    restore(cluster, cluster.holders[:4])
+    cluster.run("recover", check=False)
+    assert cluster.revoked() == ["h0", "h1", "h2", "h3"]
+
+
+def test_a_drain_that_0_3_0_ended_is_not_made_final_after_a_restore(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """It may have been cancelled since the back-up."""
+    shutil.unpack_archive(RELEASES / "0.3.0.tar.xz", tmp_path)
+    cluster = start_cluster(*NO_REPAIR)
+    cluster.down()
+    fill_holders(cluster, tmp_path)
+    shutil.copy(tmp_path / "catalog.db", cluster.dir / "old.db")
+    restore(cluster, [holder for holder in cluster.holders if holder.id != DRAINED])
+    assert f"--write-off {DRAINED}`" in cluster.run("recover", check=False).stdout
+    only_these_run(cluster, cluster.holders)
+    await_recovery(cluster)
+    cluster.run("drain", "--cancel", DRAINED)
+
+
+def test_a_catalog_that_was_left_behind_revives_no_token(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    token = cluster.run("token create", "ada").stdout.strip()
+    take_images(cluster)
+    lose_catalog(cluster)
+    await_recovery(cluster)
+    await_memory(cluster)
+    cluster.down()
+    for member in cluster.catalog:
+        member.roll_back()
+        dlvr("catalog", "--config", member.config_file, "--trust-disk")
+    cluster.up()
+    assert verdicts_on(cluster, token) == [401]
+
+
+def test_a_repeated_description_is_no_sign_of_a_loss(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    token = cluster.run("token create", "ada").stdout.strip()
+    for _ in range(2):
+        assert cluster.call("PUT", "/v1/datasets/run", SERIES | {"conversion": {"fills": [9, 9]}}).status < 300
+    cluster.holders[0].restart()
+    cluster.wait_until_serving()
+    cluster.run("recover")
+    assert verdicts_on(cluster, token) == [200]
+
+
+def test_an_edit_that_adds_nothing_outlasts_the_catalog(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    for name in "ab":
+        Noise(cluster, side=1, name=name).put_all()
+    cluster.run("dataset move", "b", "--beside", "a")
+    lose_catalog(cluster)
+    cluster.run("recover")
+    assert cluster.call("GET", "/v1/datasets/b").json().get("beside") == "a"
