@@ -5,11 +5,11 @@ Two rounds of added rules left some thirty ways to lose a block or revive what w
 
 ## 1. Generations and stamps
 
-A catalog can go back only at a cold start or a restore, and members mark both. Each mark begins a **generation**, named by a random number, since a member knows nothing else.
+A catalog can go back only at a cold start or a restore, and members mark both. The first mark in a term of Raft, or a gateway that starts and finds the catalog gone back, begins a **generation**, named by a random number, since a member knows nothing else.
 
 - A write-off counts only in the generation in which it was given. In a later one it only says that the holder has yet to be listed. A recovery that ends without the holder carries it over.
 - A drain that 0.3.0 ended without a revocation counts as unfinished after a loss.
-- Each dataset has a **stamp**. Every edit raises it, and so does the dataset's first upload in a generation. A holder syncs the stamped description before any copy on it is recorded.
+- Each dataset has a **stamp**. Every edit raises it, and so does the dataset's first upload in a generation. A holder syncs the stamped description before an upload to it is recorded.
 
 A new stamp is one above the highest known, or the time in milliseconds if that is higher. So the clock matters only against stamps that no holder has told of. A wrong clock can do harm only if the
 catalog has forgotten an edit, all holders that knew of it are given up, and the gateway's clock is still before the time of that edit.
@@ -30,6 +30,8 @@ Notes of earlier releases have no signature, and a new site voids those that do.
 
 *Not chosen:* deletions that cover everything up to the time at which they were made. They would also hold against an edit that the deleting catalog had forgotten, where now the dataset comes back.
 But a fast clock could then destroy confirmed voxels, and an undone deletion can be repeated.
+
+A deletion does cover an upload that the catalog had given up, if the dataset has been stamped since. Its user deleted it after that upload.
 
 ## 3. Whoever reads must meet whoever wrote
 
@@ -73,6 +75,10 @@ A cold start with no sign of a loss refuses no frame and no read.
 
 - Old images of the members *and* of a gateway: until the first holder has answered, in some 0.1 s, that gateway answers from summaries of a dataset that was deleted.
 - Holders that joined while all older ones were off are overlooked if every gateway's disk is lost with the catalog. A newcomer would have to wait for an older holder, which refuses uploads that three healthy holders could take.
+- Stamps are ordered, where ancestry is meant. A deletion that named the generations that it knew would need no clock at all.
+- Repair records a copy without waiting for the holder's description, which follows within half a second.
+- Half of the holders are counted by the restored list, and a cold start may end on one group alone. So old images can still revive a token while all that noted its revocation are away.
+- Two clusters with one authority, and folders that 0.4.0 wrote last, are not told apart.
 - An outvoted member can complete a majority of old images, so that no generation begins: see [recovering.md](recovering.md#what-is-left).
 - A gateway that finds a rollback serves nobody until it is restarted. Retirements of gateways are on no holder.
 - A seeded model test of the decisions in `verdict.h`, `deletion_verdict.h` and `found_blocks.h`, which do no I/O.

@@ -146,3 +146,23 @@ def test_no_wait_gives_up_holders_that_may_have_all_copies(start_cluster: StartC
     assert "--write-off h0,h1,h2`" in cluster.run("recover", check=False).stdout
     assert (saved.get(0).status, other.put(0)) == (409, 503)
     assert_comes_back(cluster, saved, other)
+
+
+def test_a_member_that_is_late_with_its_mark_begins_no_second_recovery(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(holders=3)
+    *others, late = cluster.catalog
+    for node in cluster.catalog + cluster.gateways:
+        node.kill()
+    start_with_a_stalled_helper([late], tmp_path)
+    for node in others + cluster.gateways:
+        node.restart()
+    cluster.wait_until_serving()
+    notes = [member.dir / "etcd/unsure" for member in cluster.catalog]
+    wait_for(lambda: has_started(late) and not any(note.exists() for note in notes[:-1]), "the others' marks")
+    await_recovery(cluster)
+    cluster.gateways[0].kill()
+    resume_helpers([late])
+    wait_for(lambda: not notes[-1].exists(), "its mark")
+    assert not records(late, RECOVERING)

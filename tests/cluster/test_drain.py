@@ -214,13 +214,17 @@ def test_spare_copies_stay_until_a_restored_catalog_is_recovered(start_cluster: 
 def test_each_check_hands_on_more_of_many_forgotten_timesteps(start_cluster: StartCluster) -> None:
     cluster, timesteps = start_cluster(*NO_REPAIR, holders=3), 14
     cluster.run("synth", "--dataset", "run", "--shape", 16, "--block", 16, "--timesteps", timesteps)
+    cluster.run("down")
+    cluster.up("--holders", 5, "--rtt-ms", 300)
+    wait_for(lambda: not status_of(cluster)["recovering"], "the cold start's check")
     cluster.gateways[0].kill()
     wait_for(lambda: etcdctl(cluster.catalog[0], "del", "--prefix", HOMES).returncode == 0, "the records to go")
-    cluster.run("down")
     cluster.node("h0").wipe()  # No recovery takes two copies without a receipt by itself.
     for receipts in files(cluster.holders, ".receipts"):
         receipts.unlink()
-    cluster.up("--holders", 5, "--rtt-ms", 300)
+    for node in cluster.node("h0"), cluster.gateways[0]:
+        node.restart()
+    cluster.wait_until_serving()
     cluster.run("drain", "--no-wait", "h1")
     checks = (cluster.call("POST", "/v1/holders/h1/drain/check") for _ in range(timesteps))
     assert any(check.json().get("done") for check in checks)
@@ -324,8 +328,11 @@ def test_a_drain_that_waits_for_a_forgotten_deletion_names_the_recovery(start_cl
     cluster.back_up(cluster.dir / "old.db")
     cluster.run("dataset delete", "noise")
     wait_for(lambda: not files(cluster.holders, ".blocks"), "the copies to go")
-    restore(cluster, cluster.holders)
-    cluster.run("drain", "--no-wait", "h0")
+    cluster.gateways[0].kill()
+    cluster.restore(cluster.dir / "old.db")
+    for node in cluster.catalog + cluster.gateways:
+        node.restart()
+    wait_for(lambda: cluster.run("drain", "--no-wait", "h0", check=False).returncode == 0, "the gateway")
     wait_for(lambda: b"dlvr recover" in cluster.call("POST", "/v1/holders/h0/drain/check").body, "the advice")
     cluster.run("recover")
     cluster.run("drain", "h0")

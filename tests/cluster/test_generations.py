@@ -7,10 +7,20 @@ from pathlib import Path
 
 import pytest
 
-from catalog_records import lose_catalog
+from catalog_records import lose_catalog, records
 from harness import Cluster, StartCluster, dlvr, wait_for
 from record_release import DRAINED
-from test_forgetful_catalog import SERIES, only_these_run, put_images_back, restore, take_images
+from test_forgetful_catalog import (
+    SERIES,
+    append,
+    append_and_save,
+    only_these_run,
+    put_images_back,
+    ready_times,
+    restore,
+    restore_without_the_others,
+    take_images,
+)
 from test_recovery import await_recovery, write_off
 from test_unheard_holders import NO_REPAIR
 from test_upgrade import RELEASES, fill_holders
@@ -162,3 +172,44 @@ def test_an_edit_that_adds_nothing_outlasts_the_catalog(start_cluster: StartClus
     lose_catalog(cluster)
     cluster.run("recover")
     assert cluster.call("GET", "/v1/datasets/b").json().get("beside") == "a"
+
+
+def test_nothing_is_taken_away_for_good_until_most_holders_know(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=4)
+    volume, token = Noise(cluster, side=1), cluster.run("token create", "eve").stdout.strip()
+    calls = ("DELETE", "/v1/tokens/eve"), ("DELETE", "/v1/datasets/noise"), ("PUT", "/v1/holders/stranger/revoked")
+    only_these_run(cluster, cluster.holders[:2])
+    assert [cluster.call(*call).json().get("reason") for call in calls] == ["unsettled"] * 3
+    assert (verdicts_on(cluster, token), volume.get(0).status) == ([401], 404)
+    only_these_run(cluster, cluster.holders[:3])
+    assert [cluster.call(*call).status for call in calls] == [404, 404, 200]
+
+
+def test_a_drain_files_no_block_under_another_time(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    append_and_save(cluster, 10)
+    restore_without_the_others(cluster, cluster.holders[3:])
+    assert append(cluster, 20).status == 200
+    only_these_run(cluster, cluster.holders)
+    cluster.run("recover", check=False)
+    cluster.run("drain", "h0")
+    cluster.run("recover", check=False)
+    assert ready_times(cluster) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no holder notes a retirement")
+def test_a_retirement_outlasts_a_restore(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    staying, retired = cluster.gateways
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run("retire", retired.id)
+    cluster.down()
+    cluster.restore(cluster.dir / "old.db")
+    for node in *cluster.catalog, *cluster.holders, staying:
+        node.restart()
+    cluster.wait_until_serving()
+    await_recovery(cluster)
+    assert len(records(cluster.catalog[0], "dlvr/1/live/directory/gateway/")) == 1

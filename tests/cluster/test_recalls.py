@@ -13,6 +13,7 @@ import pytest
 import dlvr
 from harness import Cluster, StartCluster, http_call, manifest_of, wait_for
 from recording import User
+from test_sessions import holds_on_every_gateway
 from uploads import Noise, in_parallel, meanwhile, move_copies_off, status_of
 
 LEASE_S = 3
@@ -172,7 +173,7 @@ def test_a_deletion_that_may_not_hold_everywhere_is_not_acknowledged(start_clust
     first, second = saved(cluster, "first"), saved(cluster, "second")
     for holder in cluster.holders[:3]:
         holder.pause()
-    assert delete(cluster, first) < 300, "every gateway has heard, so the holders are not needed"
+    assert holds_on_every_gateway(cluster, f"/v1/datasets/{first.name}")
 
     cluster.gateways[1].pause()
     description = {"shape": [16, 16, 16], "block": 16, "timesteps": 1}
@@ -227,7 +228,7 @@ def test_recalls_do_not_wait_for_a_retired_gateway(start_cluster: StartCluster) 
 
     for holder in cluster.holders:
         holder.pause()
-    assert delete(cluster, doomed) < 300, "no holder is needed to outwait it"
+    assert holds_on_every_gateway(cluster, f"/v1/datasets/{doomed.name}"), "no holder is needed to outwait it"
     for holder in cluster.holders:
         holder.resume()
     second.restart()

@@ -40,13 +40,13 @@ def test_no_answer_is_about_a_deleted_dataset_and_none_denies_its_successor(star
 
 
 def test_a_pinned_dataset_is_not_called_deleted(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(*NO_REPAIR)
+    cluster = start_cluster(*NO_REPAIR, holders=7)
     Noise(cluster, side=1, name="older")
     cluster.back_up(cluster.dir / "old.db")
     only_these_run(cluster, cluster.holders[:3])
     volume = Noise(cluster, side=1).put_all()
     dataset_id = cluster.call("GET", "/v1/datasets/noise").json()["id"]
-    restore(cluster, cluster.holders[3:])
+    restore(cluster, cluster.holders[3:6])
     pinned = {"kind": "statistics", "dataset": "noise", "timestep": 0, "dataset_id": dataset_id}
     assert cluster.call("POST", "/v1/reductions", pinned).json()["reason"] == "not_recovered"
     assert cluster.call("GET", "/v1/datasets").status == 409

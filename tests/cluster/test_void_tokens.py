@@ -18,7 +18,7 @@ def test_a_restore_revives_no_token_though_no_survivor_saw_its_revocation(start_
     cluster.back_up(cluster.dir / "old.db")
     for holder in cluster.holders:
         holder.kill()
-    assert revoke(cluster, "eve") == 200
+    assert revoke(cluster, "eve") == 503 and verdicts_on(cluster, revoked) == [401]
     cluster.gateways[0].wipe()
     cluster.restore(cluster.dir / "old.db")
     cluster.up()

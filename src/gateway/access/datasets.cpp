@@ -9,6 +9,7 @@
 #include "common/base/secret.h"
 #include "common/protocol/append_request.h"
 #include "common/protocol/combining.h"
+#include "gateway/access/most_holders.h"
 #include "gateway/access/timely_edit.h"
 
 namespace dlvr {
@@ -110,7 +111,12 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
     return plan_deletion(directory, deletion_of(latest->id, latest->stamp), txn);
   };
   co_await revocations.withdraw(subject_of(name), plan);
+  const std::function keepers = [&context, edition = context.catalog.directory().edition] {
+    return context.notes.holders_with(edition);
+  };
   co_await context.notes.spread();
+  if (!context.catalog.directory().deleted.empty())
+    co_await require_kept_by_most(context.roster, revocations.session(), keepers);
   if (!dataset) throw context.denial(no_such_dataset(name));
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/recovering.h"
+#include "gateway/access/most_holders.h"
 #include "gateway/access/revoking.h"
 
 namespace dlvr {
@@ -70,6 +71,18 @@ Async<> RevocationCopies::spread() {
     return entry.second->kept < in_order_.size() && context_.node.fleet().is_live(entry.first);
   };
   while (Clock::now() < deadline && std::ranges::any_of(told_, is_awaited)) co_await answered_.wait(deadline);
+}
+
+Async<> RevocationCopies::spread_to_most() {
+  const std::function keepers = [this, count = in_order_.size()] {
+    std::set<HolderId> holders;
+    for (const auto& [id, told] : told_) {
+      if (told->kept >= count) holders.insert(id);
+    }
+    return holders;
+  };
+  co_await spread();
+  if (!in_order_.empty()) co_await require_kept_by_most(context_.roster, session_, keepers);
 }
 
 bool RevocationCopies::are_kept() const {

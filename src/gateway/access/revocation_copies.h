@@ -28,6 +28,8 @@ class RevocationCopies {
 
   // Returns once the live holders have all that the replica shows, or have had a moment for it.
   Async<> spread();
+  // The same, and then require_kept_by_most().
+  Async<> spread_to_most();
   // Whether most holders in use, in three groups, have synced all of that. It then outlasts the catalog.
   bool are_kept() const;
 

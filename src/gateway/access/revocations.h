@@ -29,6 +29,8 @@ class Revocations {
   // while.
   Async<> settled(std::string subject);
 
+  const Session& session() const { return session_; }
+
  private:
   struct Pending {
     wire::SignedRevocation post;

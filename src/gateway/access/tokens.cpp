@@ -123,7 +123,7 @@ Async<> Tokens::revoke(std::string user, Permit permit) {
     return remove_token(*hash, txn);
   };
   co_await revocations_.withdraw("user/" + user, plan);
-  co_await copies_.spread();
+  co_await copies_.spread_to_most();
   if (!hash) throw Fault(FaultKind::not_found, "no_such_user", "there is no token for that user");
 }
 

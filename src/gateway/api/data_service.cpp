@@ -515,7 +515,7 @@ Async<DrainProgress> DataService::check_drain(std::string holder, Permit permit)
 Async<bool> DataService::revoke_holder(std::string holder, Permit permit) {
   require_no_member(parts_->context, holder);
   co_await dlvr::revoke_holder(parts_->revocations, holder, std::move(permit));
-  co_await parts_->revocation_copies.spread();
+  co_await parts_->revocation_copies.spread_to_most();
   co_return !parts_->context.catalog.directory().holders.at(holder).address().empty();
 }
 Async<void> DataService::write_off_gateway(std::string gateway, Permit permit) {

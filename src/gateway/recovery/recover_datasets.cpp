@@ -243,7 +243,7 @@ Async<> settle_names(Context& context, const HolderSurvey& survey, const Recover
       if (!is_absent(context, holder, report)) state.add_put_off(holder);
     }
     state.mutable_with_gaps()->Add(survey.with_gaps.begin(), survey.with_gaps.end());
-    if (verdict_on(context, state).knows_names) txn.deletes.push_back({keys::kNamesInDoubt});
+    if (verdict_on(context, state).knows_deletions) txn.deletes.push_back({keys::kNamesInDoubt});
   };
   if (context.catalog.directory().has_names_in_doubt) co_await context.catalog.edit(plan);
 }

@@ -53,14 +53,16 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
     has_doubt |= (holder.listing == doubted || holder.listing == unreadable) && is_needed(holder);
   }
   const auto answered = std::ranges::count_if(holders, std::not_fn(shows_too_little));
-  const bool has_majority = answered > std::ranges::count_if(holders, counts_against_majority);
+  const auto against = std::ranges::count_if(holders, counts_against_majority);
+  const bool has_majority = answered > against;
   const bool would_show_any_block = answered > 0 && !could_have_all_copies(holders, shows_too_little);
   const bool shows_no_loss = would_show_any_block || (has_majority && !could_have_all_copies(holders, may_hide_a_loss));
   const bool has_all = !holders.empty() && std::ranges::none_of(holders, is_needed) && verdict.need_accepting.empty();
   verdict.is_over = has_all || (!is_lost && !has_doubt && shows_no_loss);
-  // Every holder that is up is told of a new dataset, and of a deletion.
+  // Every holder that is up is told of a new dataset.
   verdict.knows_names =
       would_show_any_block || has_majority || (!holders.empty() && std::ranges::none_of(holders, may_yet_tell));
+  verdict.knows_deletions = verdict.knows_names || (answered > 0 && answered == against);
   return verdict;
 }
 

@@ -121,6 +121,9 @@ TEST_F(Verdicts, AColdStartWaitsForThreeGroupsHoweverLongTheyAreAway) {
 TEST_F(Verdicts, NamesWaitForHalfOfTheHoldersUnlessTheyHadGoneBefore) {
   start(6, 3);
   EXPECT_FALSE(after_cold_start().knows_names);
+  EXPECT_TRUE(after_loss().knows_deletions);
+  holders[5].has_gaps = true;
+  EXPECT_FALSE(after_loss().knows_deletions);
   start(60, 54, long_gone);
   EXPECT_TRUE(after_cold_start().knows_names);
 }

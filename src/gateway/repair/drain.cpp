@@ -15,6 +15,7 @@
 #include "gateway/cluster/status.h"
 #include "gateway/repair/audit.h"
 #include "gateway/repair/homes.h"
+#include "gateway/repair/noted_times.h"
 
 namespace dlvr {
 namespace {
@@ -246,7 +247,8 @@ Async<size_t> hand_on_all(Context& context, const Roster::Member& leaver, std::v
   if (legacies.empty()) co_return 0;
   const std::set<BlockKey> superseded = co_await superseded_on(context.roster, leaver.id());
   for (Legacy& legacy : legacies) {
-    std::erase_if(legacy.copies, [&](const BlockKey& key) { return superseded.contains(key); });
+    const bool is_left_out = co_await knows_by_another_time(context, leaver.id(), legacy.copies.front().of);
+    std::erase_if(legacy.copies, [&](const BlockKey& key) { return is_left_out || superseded.contains(key); });
   }
   std::erase_if(legacies, [](const Legacy& legacy) { return legacy.copies.empty(); });
   const std::function survey = [&](size_t i) { return survey_legacy(context.roster, leaver.id(), legacies[i]); };
