@@ -209,6 +209,14 @@ def test_an_axisymmetric_run_fills_the_ball():
     assert np.isfinite(whole(volume)).mean() == pytest.approx(np.pi / 6, rel=0.02)
 
 
+def test_a_radial_gradient_does_not_wrap_around():
+    rho = np.broadcast_to(np.arange(1.5, 9)[:, None, None], (8, 8, 8)).copy()
+    box = np.array([[1, 9], [0, np.pi], [0, 2 * np.pi]])
+    run = yt.load_uniform_grid({"density": (rho, "g/cm**3")}, rho.shape, bbox=box, geometry="spherical")
+    values = whole(from_yt(run, ("gas", "density_gradient_r"), side=16))
+    assert np.unique(values[np.isfinite(values)]).tolist() == [1]
+
+
 def test_a_level_may_be_finer_than_a_plotfiles_finest():
     volume = from_yt(plotfile([4] * 3, [1.0] * 3), ("boxlib", "rho"), 2)
     np.testing.assert_array_equal(whole(volume), np.ones((16,) * 3))

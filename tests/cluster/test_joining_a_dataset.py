@@ -63,6 +63,14 @@ def test_a_file_in_other_units_joins_bare_values_converted(cluster, ingest, way)
         np.testing.assert_allclose(read_back(cluster, name, timestep), RAMP, rtol=1e-6)
 
 
+@pytest.mark.parametrize("way", WAYS.values(), ids=WAYS)
+def test_units_may_be_spelt_otherwise(ingest, way):
+    np.save("a.npy", RAMP)
+    name = next(NAMES)
+    for timestep, (values, lengths) in enumerate([("g/cm^3", "km"), ("g/cm**3", "kilometers")]):
+        assert ingest(name, *way(timestep), "--units", values, "--length-units", lengths, "a.npy")[0] == 0
+
+
 def test_a_file_never_lands_under_another_time(cluster, ingest):
     files = [hdf5(f"s{n}.h5", {"rho": RAMP + n}, time=time) for n, time in enumerate([0.1, 0.2, 0.3])]
     assert "out of order" in ingest(next(NAMES), "--times", "100,200,300", *files[::-1])[1]

@@ -52,6 +52,7 @@ void require_same_fields(const Dataset& dataset, Dataset wanted) {
   if (dataset.inputs != wanted.inputs)
     clash("inputs: it was derived from earlier datasets of those names. Delete it first.");
   if (is_same_unit(wanted.time_units, dataset.time_units)) wanted.time_units = dataset.time_units;
+  if (is_same_unit(wanted.length_units, dataset.length_units)) wanted.length_units = dataset.length_units;
   if (are_spelt_alike(wanted.units, dataset.units)) wanted.units = dataset.units;
   // Release 0.2.0 kept no unit of length, whatever a file said.
   if (!dataset.conversion && wanted.conversion && dataset.length_units.empty()) wanted.length_units.clear();
