@@ -41,11 +41,11 @@ def marks_of_no_data(attributes: Mapping[str, Any]) -> list[float]:
 
 
 def _is_unsigned(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> bool:
-    """NetCDF's classic model has only signed integers. It marks unsigned ones, or gives them a range that needs it."""
+    """NetCDF's classic model has only signed integers. It marks unsigned ones, or gives bytes a range that needs it."""
     if dtype.kind != "i" or "_Unsigned" in attributes:
         return dtype.kind == "i" and text_of(attributes["_Unsigned"]).lower() == "true"
     limits = [limit for name in ("valid_range", "valid_min", "valid_max") for limit in _numbers(attributes, name)][:2]
-    if dtype.itemsize > 2 or len(limits) < 2 or any(limit.dtype.kind == "f" for limit in limits):
+    if dtype.itemsize > 1 or len(limits) < 2 or any(limit.dtype.kind == "f" for limit in limits):
         return False
     return bool(limits[0] >= 0 and np.iinfo(dtype).max < limits[1] < 2 ** (8 * dtype.itemsize))
 

@@ -37,6 +37,7 @@ _LENGTHS_AND_TIMES = (
     ("", "d|day", "s", "86400"),
     ("yr", "yr|year", "s", "31557600"),
 )
+_SPELLINGS = {"kelvin": "K", "degk": "K", "cc": "cm3", "jy": "Jy", "beam": "beam", "millibars": "mbar"}
 _NO_UNITS = re.compile(r"|-+|\?+|n/?a|none|unknown|unspecified|a\.u\.|arb.*", re.IGNORECASE)
 
 
@@ -60,6 +61,10 @@ def is_of_time(units: str) -> bool:
     return (_parts_of(units) or "m")[0] == "s"
 
 
+def _for_astropy(units: str) -> str:
+    return re.sub("[a-zA-Z]+", lambda word: _SPELLINGS.get(word[0].lower(), word[0]), re.sub("[{}]", "", units))
+
+
 def factor(own: str, wanted: str) -> Fraction | None:
     """What a number in its `own` units is multiplied by. None if no factor is known to do that."""
     if own == wanted or _NO_UNITS.fullmatch(own):
@@ -74,7 +79,7 @@ def factor(own: str, wanted: str) -> Fraction | None:
 
         with warnings.catch_warnings():
             warnings.simplefilter("ignore")  # Of spellings that it reads but dislikes.
-            zero, one = Unit(own).to(wanted, [0, 1])
+            zero, one = Unit(_for_astropy(own)).to(_for_astropy(wanted), [0, 1])
         # A logarithm has no factor. astropy's own rounding makes 0.001 into 0.0010000000000000002.
         return None if zero else Fraction(f"{one:.14g}")
     except ImportError as error:

@@ -43,6 +43,7 @@ class _Unstated(float):
 
 
 _NO_SCALE = _Unstated(1)
+_ZERO_CELSIUS = 273  # The one offset that converts units by itself.
 
 
 def as_numpy(stored: Any) -> Any:
@@ -193,7 +194,7 @@ class Volume:
     def _scale_to(self, units: str, scale: float, offset: float | None) -> float:
         if not units or not isinstance(scale, _Unstated):
             return float(scale)
-        if (by := factor(self.stored_units, units)) is None and not offset:
+        if (by := factor(self.stored_units, units)) is None and int(abs(offset or 0)) != _ZERO_CELSIUS:
             raise BadVolume(
                 f"its values are in {self.stored_units}, and no known factor leads to {units}. Leave out --units, or "
                 "units=, or give the factor with --scale, or scale=. A scale of 1 only renames them."

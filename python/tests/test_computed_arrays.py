@@ -89,7 +89,8 @@ def test_smooth_fields_and_walls_load_through_dask():
     walled = NOISE.copy()
     walled[0] = walled[:, -1] = 0
     z = np.indices(NOISE.shape)[0]
-    for values in RADIUS, np.exp(-RADIUS), np.rint(RADIUS), np.rint(8 * NOISE), z, (z - 12) * NOISE, walled:
+    layers = 1 / np.cosh((z - 11.5) / 8), np.tanh(z - 11.5).astype("f4"), np.broadcast_to(RADIUS[0], z.shape)
+    for values in *layers, RADIUS, np.exp(-RADIUS), np.rint(RADIUS), np.rint(8 * NOISE), z, (z - 12) * NOISE, walled:
         np.testing.assert_array_equal(whole(Volume(dask.array.from_array(values, 8))), values.astype("f4"))
 
 

@@ -61,7 +61,7 @@ def test_ranks_whose_times_differ_are_no_timesteps():
         joined(files)
 
 
-@pytest.mark.parametrize(("names", "stated"), [("ab", {"dims": [9, 4, 5]}), (["rank0", "rank2"], {})])
+@pytest.mark.parametrize(("names", "stated"), [("ab", {"dims": [9, 4, 5]}), (["rank2", "rank3"], {})])
 def test_an_absent_outer_layer_of_parts_is_refused(names, stated):
     with pytest.raises(BadVolume, match="--sparse"):
         whole(*joined(ranks(names, **stated)))
@@ -142,6 +142,30 @@ def test_bounds_place_the_cells_of_an_array_of_xarray():
     z = 2.0 * np.arange(5)
     rho = xarray.load_dataset(with_bounds(z, [z, z + 2])).rho
     assert [Volume(array).origin[2] for array in (rho, 2 * rho[1:])] == [0, 2]
+    xarray.load_dataset("a.nc").to_zarr("store")
+    for dataset in xarray.load_dataset("a.nc", decode_coords="all"), xarray.open_zarr("store"):
+        assert Volume(dataset.rho).origin[2] == 0
+
+
+def test_the_least_value_of_a_smooth_tile_is_no_blank():
+    values = np.fromfunction(lambda z, y, x: 1000 + np.sin(x / 40), (2, 3, 64)).astype("f4")
+    fits.HDUList([fits.PrimaryHDU(), fits.CompImageHDU(values.copy(), quantize_method=2, dither_seed=1)]).writeto("a")
+    np.testing.assert_allclose(whole(open_volume("a")), values, rtol=1e-6)
+
+
+def test_a_loose_valid_range_leaves_shorts_signed():
+    with h5py.File(hdf5("a.h5", {"n": np.int16([[[-9999, 5]]])}), "a") as file:
+        file["n"].attrs.update(valid_min=0, valid_max=60000)
+    np.testing.assert_array_equal(whole(open_volume("a.h5")), [[[np.nan, 5]]])
+
+
+def test_a_linked_files_own_time_comes_first():
+    link = h5py.ExternalLink(hdf5("5.h5", {"rho": RAMP}, time=5), "/rho")
+    assert open_volume(hdf5("run.h5", {"history/5/rho": link}, time=99)).time == 5
+
+
+def test_every_fourth_rank_may_write_and_state_the_whole_in_the_arrays_order():
+    assert whole(*joined(ranks(["rank0", "rank4"], global_shape=[5, 4, 6]))).shape == (5, 4, 6)
 
 
 @pytest.mark.parametrize("dtype", ["f4", "f8", "i4"])
@@ -183,6 +207,8 @@ def test_nrrd_as_text_of_a_fixed_layout_needs_no_last_newline(tmp_path):
         ("2020-01-31 time=2.5", (2.5, "")),
         ("time=900 ms", (900, "ms")),
         ("time=3 d=4", (3, "")),
+        ("time=3 H field", (3, "")),
+        ("time=3 min: 1", (3, "")),
     ],
 )
 def test_a_vtk_title_gives_its_unit_of_time_but_no_time_of_day(title, time):

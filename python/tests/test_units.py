@@ -45,7 +45,7 @@ def test_times_are_converted(own, wanted, time):
         assert (dataset["times"], dataset["time_units"]) == ([time], wanted)
 
 
-@pytest.mark.parametrize(("own", "factor"), [("kg m-3", 1e-3), ("kg/m^3", 1e-3), ("g/cm**3", 1), ("unknown", 1)])
+@pytest.mark.parametrize(("own", "factor"), [("kg m-3", 1e-3), ("kg/m^3", 1e-3), ("g/cc", 1), ("unknown", 1)])
 def test_values_are_converted(own, factor):
     for dataset, values in by_every_route(placed(value_units=own), units="g/cm3"):
         assert (dataset["units"], dataset["conversion"]["scale"]) == ("g/cm3", factor)
@@ -57,6 +57,7 @@ def test_values_are_converted(own, factor):
     [
         (placed(value_units="code_density"), {"units": "g/cm3"}, {"scale": 1}),
         (placed(value_units="dex(g/cm3)"), {"units": "g/cm3"}, {"scale": 1}),
+        (placed(value_units="code"), {"units": "Pa", "offset": -1e5}, {"scale": 100}),
         (placed(value_units="K"), {"units": "deg_C"}, {"offset": -273.15}),
         (placed(["code_length"] * 3), {"length_units": "km"}, {"origin": [0] * 3, "spacing": [1] * 3}),
         (placed(time_units="days since 2000-01-01"), {"time_units": "days since 2001-01-01"}, {"time": 3}),
@@ -65,7 +66,9 @@ def test_values_are_converted(own, factor):
 def test_what_no_factor_converts_is_refused_with_a_cure(array, stated, cure):
     with pytest.raises(BadVolume, match="Leave out"):
         Volume(array, **stated)
-    assert describe("d", [Volume(array, **stated, **cure)], 0, {}).items() >= stated.items()
+    assert describe("d", [Volume(array, **stated, **cure)], 0, {}).items() >= {
+        it for it in stated.items() if it[0] != "offset"
+    }
 
 
 @pytest.mark.parametrize(

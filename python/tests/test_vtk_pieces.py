@@ -77,6 +77,11 @@ def test_two_owners_must_agree():
         whole(open_volume(vti("a.vti", piece(0, 5, 4, False), piece(3, 8, 3, False))))
 
 
+def test_two_owners_may_differ_by_rounding():
+    parts = CELLS[..., :5], np.nextafter(CELLS[..., 4:], np.float32(99))
+    np.testing.assert_allclose(whole(*join_parts(parts, offsets=[(0, 0, 0), (4, 0, 0)])), CELLS, rtol=2e-7)
+
+
 def test_a_list_of_pieces_keeps_its_direction_and_time():
     volume = open_volume(pvti((0, 4), (4, 8), more='Direction="-1 0 0 0 1 0 0 0 1" TimeValues="2.5"'))
     np.testing.assert_array_equal(whole(volume), CELLS[..., ::-1])

@@ -209,10 +209,11 @@ def test_an_array_named_time_gives_the_times_of_the_first_axis(routes):
     values = np.stack([RAMP, -RAMP])
     for result in routes.commands("--first-axis-is-time", hdf5("a.h5", {"rho": values, "time": [0.5, 0.75]})):
         result.check(RAMP, -RAMP, times=[0.5, 0.75])
-    for result in routes.commands("--first-axis-is-time", hdf5("b.h5", {"rho": values, "time": [0.5, 0]})):
-        result.check(-RAMP, RAMP, times=[0, 0.5])
-    for result in routes.commands("--first-axis-is-time", hdf5("c.h5", {"rho": values, "time": [1, 2, 3]})):
-        result.check(RAMP, -RAMP, times=[])
+    for result in routes.commands("--first-axis-is-time", hdf5("b.h5", {"rho": values, "time": [0.5, 0.25]})):
+        result.check(-RAMP, RAMP, times=[0.25, 0.5])
+    for other in [0.5, 0], [1, 2, 3]:
+        for result in routes.commands("--first-axis-is-time", hdf5("c.h5", {"rho": values, "time": other})):
+            result.check(RAMP, -RAMP, times=[])
 
 
 @pytest.mark.parametrize("other", [{"timestep": [400, 800, 1200]}, {"walltime": [3500.0, 20, 1800]}])

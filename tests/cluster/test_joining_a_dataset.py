@@ -29,7 +29,7 @@ def ingest(request, cluster, tmp_path, monkeypatch):
         ("gas/density", "dust/density", False),
         ("fluid1/rho", "fluid2/rho", False),
         ("rho_0000", "rho_0001", True),
-        ("t0/rho", "t1/rho", True),
+        ("timelevel_0/rho", "timelevel_1/rho", True),
     ],
 )
 def test_every_way_draws_the_same_line_between_fields(ingest, first, second, is_one_field):
@@ -69,6 +69,15 @@ def test_units_may_be_spelt_otherwise(ingest, way):
     name = next(NAMES)
     for timestep, (values, lengths) in enumerate([("g/cm^3", "km"), ("g/cm**3", "kilometers")]):
         assert ingest(name, *way(timestep), "--units", values, "--length-units", lengths, "a.npy")[0] == 0
+
+
+def test_other_units_excuse_no_forgotten_offset(ingest):
+    for units in "Pa", "hPa":
+        field().assign_attrs(units=units).to_netcdf(units)
+    options = next(NAMES), "--append", "--units", "Pa"
+    assert ingest(*options, "--time", 0, "--offset=-1e3", "Pa")[0] == 0
+    assert "the offset -1000" in ingest(*options, "--time", 1, "hPa")[1]
+    assert ingest(*options, "--time", 1, "--offset=-1e3", "hPa")[0] == 0
 
 
 def test_a_file_never_lands_under_another_time(cluster, ingest):

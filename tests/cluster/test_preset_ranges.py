@@ -27,6 +27,14 @@ def test_opacities_need_not_span_the_colours(read, ends):
     np.testing.assert_allclose(drawn, np.interp(np.arange(101), ends, [0.25, 1]), atol=2e-3)
 
 
+def test_one_low_point_makes_no_log_scale(read):
+    def greys(*values):
+        return [number for n, value in enumerate(values) for number in (value, *[n % 2] * 3)]
+
+    assert read(RGBPoints=greys(1e-6, 0.1, 95, 96, 100))["scale"] == "linear"
+    assert read(RGBPoints=greys(1e-6, 0.1, 100), UseLogScale=False)["scale"] == "linear"
+
+
 def test_colours_a_decade_apart_all_show(read):
     colours = [[1, 0, 0], [0, 1, 0], [0, 0, 1], [1, 1, 0], [0, 1, 1], [1, 0, 1]]
     points = np.column_stack([10.0 ** np.arange(6), colours]).ravel().tolist()

@@ -4,11 +4,13 @@ import subprocess
 from pathlib import Path
 
 import h5py
+import netCDF4
 import numpy as np
 import pytest
 import zarr
 from astropy.io import fits
 
+import dlvr
 from harness import DLVR
 from import_routes import Routes
 
@@ -55,6 +57,26 @@ def loads(routes, values, planes, *options):
 def test_a_file_that_was_sized_first_must_be_filled(routes, values, planes):
     for result in loads(routes, values, planes):
         result.check_refused("incomplete", "--sparse")
+
+
+def test_a_hole_shows_in_netcdf_in_vtk_and_through_a_map(routes):
+    loads(routes, DENSE, planes := [*range(9), *range(20, 48)])
+    routes.upload(np.load("a.npy", mmap_mode="r")).check_refused("incomplete")
+    with netCDF4.Dataset("a.nc", "w", format="NETCDF3_64BIT_OFFSET") as file:
+        file.set_fill_off()
+        names = [file.createDimension(name, None if name == "t" else 48).name for name in "tzyx"]
+        rho = file.createVariable("rho", "f4", names)
+        rho[0], rho[1, :9], rho[1, 20:] = DENSE, DENSE[:9], DENSE[20:]
+    routes.upload(dlvr.open_volume("a.nc", at=0)).check(DENSE)
+    routes.upload(dlvr.open_volume("a.nc", at=1)).check_refused("incomplete")
+    with open("a.vtk", "wb") as file:
+        file.write(b"# vtk DataFile Version 3.0\nrun\nBINARY\nDATASET STRUCTURED_POINTS\nDIMENSIONS 48 48 48\n")
+        file.write(b"ORIGIN 0 0 0\nSPACING 1 1 1\nPOINT_DATA 110592\nSCALARS rho float\nLOOKUP_TABLE default\n")
+        start = file.tell()
+        for plane in planes:
+            file.seek(start + plane * DENSE[0].nbytes)
+            file.write(DENSE[plane].astype(">f4"))
+    routes.python("a.vtk").check_refused("incomplete")
 
 
 def test_a_copy_without_holes_needs_the_users_word(routes):

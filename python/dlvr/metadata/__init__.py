@@ -17,7 +17,7 @@ from .described import Described, Sliceable
 from .hdf5 import h5netcdf_variable, hdf5_variable, linked_variable
 from .lost_chunks import refuse_lost_chunk
 from .netcdf import netcdf_variable, xarray_variable
-from .unwritten import ends_in_zeros
+from .unwritten import is_unwritten_in_map
 from .variable import Variable
 from .zarr_store import zarr_variable
 
@@ -67,7 +67,7 @@ def _of_no_known_library(array: Sliceable) -> Described:
     if type(array).__module__.startswith("dask."):
         found.is_unwritten = partial(refuse_lost_chunk, array)
     elif isinstance(array, np.memmap) and array.filename:
-        found.is_unwritten = partial(ends_in_zeros, array)
+        found.is_unwritten = partial(is_unwritten_in_map, array)
     if isinstance(names := getattr(array, "dims", None) or getattr(array, "dimensions", None), tuple):
         name_axes(found.axes, [str(name) for name in names])
     return found

@@ -5,9 +5,10 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 from ..errors import BadVolume
+from .unwritten import has_unwritten_hole
 
 MAGIC = b"CDF\x01", b"CDF\x02", b"CDF\x05"
 _BYTES_BY_TYPE = dict(enumerate((1, 1, 2, 4, 4, 8, 1, 2, 4, 8, 8), start=1))
@@ -20,6 +21,8 @@ def _padded(size: int) -> int:
 class _Header:
     def __init__(self, file: BinaryIO, version: int) -> None:
         self._file, self._version = file, version
+        self.starts: list[tuple[int, bool]] = []  # Each variable's, and whether it is in records.
+        self.record_bytes = 0  # needed_bytes() finds both.
 
     def number(self, width: int = 0) -> int:
         width = width or (8 if self._version == 5 else 4)
@@ -49,12 +52,29 @@ class _Header:
             size = _BYTES_BY_TYPE[self.number(4)] * math.prod(filter(None, shape))
             self.number()
             end = self.number(4 if self._version == 1 else 8) + size
+            self.starts.append((end - size, 0 in shape))
             if 0 not in shape:
                 ends.append(end)
             elif records:
                 in_records.append((end, size))
-        record = sum(_padded(size) if len(in_records) > 1 else size for _, size in in_records)
+        record = self.record_bytes = sum(_padded(size) if len(in_records) > 1 else size for _, size in in_records)
         return max(ends + [end + (records - 1) * record for end, _ in in_records])
+
+
+def has_hole(path: Path, number: int, array: Any, box: list[slice]) -> bool:
+    """Whether this box of the variable with this number was left unwritten. False for any other kind of file."""
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        if (magic := file.read(4)) not in MAGIC:
+            return False
+        (header := _Header(file, magic[3])).needed_bytes()
+        start, in_records = header.starts[number]
+        shape, width = array.shape[in_records:], array.dtype.itemsize
+        return any(
+            has_unwritten_hole(file.fileno(), start + record * header.record_bytes, shape, width, box[in_records:])
+            for record in (range(box[0].start, box[0].stop) if in_records else [0])
+        )
 
 
 def require_whole(path: Path) -> None:

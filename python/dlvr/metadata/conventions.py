@@ -163,6 +163,8 @@ def _array_of_times(variable: Variable, found: Described) -> None:
         if tuple(array.array.shape) == found.shape[:1]:
             times = array.values().astype("f8")
             if np.all(np.isfinite(times)):
+                if len(written := np.trim_zeros(times, "b")) and written[-1] > 0 and np.all(np.diff(written) > 0):
+                    times[len(written) :] = np.nan  # Zeros after rising times have not been written yet.
                 found.axes[0] = replace(first, times=times, time_units=array.time_units)
                 return
 

@@ -34,7 +34,7 @@ def require_no_mesh_blocks(file: Any) -> None:
 
 @dataclass
 class LinkedArray:
-    """One that a link leads to. What lies around the link speaks of it too, and comes first."""
+    """One that a link leads to. What lies around the link speaks of it too, where its own file is silent."""
 
     array: Any
     groups: list[Any]  # Along the path by which it was found, innermost first.
@@ -48,8 +48,8 @@ def linked_variable(linked: LinkedArray) -> Variable:
     variable, roots = hdf5_variable(linked.array, linked.groups), (linked.array.file, linked.groups[-1])
     if roots[0] == roots[1].file:
         return variable
-    members = {name: root.get(name) for root in roots for name in root}
-    return replace(variable, root=Group(members, ChainMap(roots[1].attrs, roots[0].attrs)))
+    members = {name: root.get(name) for root in roots[::-1] for name in root}
+    return replace(variable, root=Group(members, ChainMap(roots[0].attrs, roots[1].attrs)))
 
 
 def hdf5_variable(array: Any, around_link: Sequence[Any] = ()) -> Variable:
@@ -182,7 +182,7 @@ def _variable(array: Any, around_link: Sequence[Any] = ()) -> Variable:
     groups = [array.parent] if array.name else []
     while groups and groups[-1].name != "/":
         groups.append(groups[-1].parent)
-    place, groups = groups[0].name if groups else "", [*around_link, *(it for it in groups if it not in around_link)]
+    place, groups = groups[0].name if groups else "", [*(it for it in groups if it not in around_link), *around_link]
     scales: list[Any] = [axis[0] if len(axis) else None for axis in array.dims]
     names = [axis.label or (_last_part(scale) if scale else "") for axis, scale in zip(array.dims, scales, strict=True)]
 

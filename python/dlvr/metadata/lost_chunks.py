@@ -7,35 +7,48 @@ one number, in a field that varies and has that number next to nowhere else.
 from __future__ import annotations
 
 import functools
-import gc
 import itertools
 import math
+import os
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
 from ..errors import BadVolume
 from .described import LazyArray, as_slices, computed
+from .source_files import stores_behind
 from .unwritten import chunks_meeting, holds_only, is_fill, pieces_in
 from .zarr_store import require_no_unset_memory
 
 _MOST_SUSPECTS = 4
-_CELLS_AT_A_PEAK = 8  # Those around a symmetric field's centre are equal.
+_LEAST_JUMP = 1e-3  # Of the other cells' usual distance from that number.
 _LEAST_SHARE_VARYING = 0.5  # Of the other cells.
 _MOST_STRAYS = 0.1  # For each cell in a box.
 _FEW_FACES, _MOST_SHARE_OF_FACES = 2, 0.25  # Along an axis. A round background begins or ends in nearly every plane.
 
 
+def _cubes(shape: Sequence[int]) -> list[tuple[slice, ...]]:
+    """A key for each cell of all the cubes of three a side. A symmetric field has equal pairs at its centre."""
+    along = ([slice(at, n - min(n, 3) + at + 1) for at in range(min(n, 3))] for n in shape)
+    return list(itertools.product(*along))
+
+
 def _in_flat_cubes(values: Any) -> Any:
-    """Which cells lie in a cube of eight equal ones."""
-    corners = list(itertools.product(*([slice(-1), slice(1, None)] if n > 1 else [slice(1)] for n in values.shape)))
-    is_flat = functools.reduce(np.logical_and, (values[corners[0]] == values[other] for other in corners))
-    found = np.zeros(values.shape, bool)
-    for corner in corners:
-        found[corner] |= is_flat
+    cells, found = _cubes(values.shape), np.zeros(values.shape, bool)
+    is_flat = functools.reduce(np.logical_and, (values[cells[0]] == values[other] for other in cells))
+    for cell in cells if is_flat.any() else ():
+        found[cell] |= is_flat
     return found
+
+
+def _levels_off(values: Any, cells: Any, number: Any) -> bool:
+    """Whether the field comes to that number smoothly, as one that saturates or underflows does."""
+    padded = np.pad(cells, [(int(n > 1),) * 2 for n in cells.shape])
+    border = functools.reduce(np.logical_or, (padded[key] for key in _cubes(padded.shape))) & ~cells
+    gaps = np.nan_to_num(np.abs(values - float(number)), posinf=0)
+    return bool(border.any() and np.median(gaps[border]) < _LEAST_JUMP * np.median(gaps[~cells]))
 
 
 def _is_of_boxes(cells: Any) -> bool:
@@ -55,13 +68,14 @@ def _numbers_in_boxes(values: LazyArray, box: list[slice]) -> list[float]:
         numbers, counts = np.unique(piece[is_flat], return_counts=True)
         for number in numbers[np.argsort(counts)[-_MOST_SUSPECTS:]]:
             cells = is_flat & (piece == number)
-            if _is_of_boxes(cells) and np.count_nonzero(piece == number) <= (1 + _MOST_STRAYS) * cells.sum():
+            has_few_strays = np.count_nonzero(piece == number) <= (1 + _MOST_STRAYS) * cells.sum()
+            if has_few_strays and _is_of_boxes(cells) and not _levels_off(piece, cells, number):
                 boxed[float(number)] += int(cells.sum())
             else:
                 backgrounds.add(float(number))
     size = _size(box)
-    large = (it for it in boxed if it not in backgrounds and boxed[it] > _CELLS_AT_A_PEAK)
-    return [it for it in large if varying > _LEAST_SHARE_VARYING * (size - boxed[it])]
+    suspects = (it for it in boxed if it not in backgrounds)
+    return [it for it in suspects if varying > _LEAST_SHARE_VARYING * (size - boxed[it])]
 
 
 def _numbers_in_chunks(values: LazyArray, box: list[slice], sides: Sequence[int]) -> list[float]:
@@ -81,30 +95,17 @@ def _size(box: Sequence[slice]) -> int:
     return math.prod(cut.stop - cut.start for cut in box)
 
 
-def _stores_behind(array: Any) -> Iterator[Any]:
-    """The arrays of Zarr that it still refers to. This needs no knowledge of how either library arranges them."""
-    waiting, seen = [array], set()
-    while waiting:
-        if id(item := waiting.pop()) in seen:
-            continue
-        seen.add(id(item))
-        library, kind = type(item).__module__.partition(".")[0], type(item).__name__
-        if (library, kind) in (("zarr", "Array"), ("xarray", "ZarrArrayWrapper")):
-            yield item if library == "zarr" else item.get_array()
-        elif library in ("dask", "xarray") or isinstance(item, dict | list | tuple):
-            waiting += gc.get_referents(item)
-
-
 def may_be_from_zarr(array: Any) -> bool:
     """Dask does not say what it reads. xarray keeps a store's marks until arithmetic, and its coordinates' longer."""
     marks = [getattr(each, "encoding", {}) for each in (array, *getattr(array, "coords", {}).values())]
     is_of_dask = getattr(array, "__dask_graph__", lambda: None)() is not None
-    return is_of_dask or any("preferred_chunks" in each and "zlib" not in each for each in marks)
+    is_of_netcdf = os.path.isfile(marks[0].get("source", ""))
+    return (is_of_dask and not is_of_netcdf) or any("preferred_chunks" in each and "zlib" not in each for each in marks)
 
 
 def refuse_lost_chunk(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
     """A FinderOfUnwritten that may raise BadVolume itself, so as to name the number."""
-    for store in _stores_behind(array):
+    for store in stores_behind(array):
         require_no_unset_memory(store)
     values, box = computed(array), as_slices(key)
     by_name = getattr(array, "encoding", {}).get("preferred_chunks")

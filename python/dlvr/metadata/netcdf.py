@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -11,9 +12,9 @@ import numpy as np
 
 from ..encoding import Encoding, marks_of_no_data, netcdf_default_fill
 from ..errors import BadVolume
-from .classic_netcdf import require_whole
+from .classic_netcdf import has_hole, require_whole
 from .default_fill import refuse_default_fill
-from .described import LazyArray
+from .described import LazyArray, as_slices
 from .lost_chunks import may_be_from_zarr, refuse_lost_chunk
 from .source_files import bounds_of
 from .surroundings import Group
@@ -34,11 +35,16 @@ def netcdf_variable(array: Any) -> Variable:
     def contents(group: Any) -> Group:
         return Group(group.variables | {name: contents(it) for name, it in group.groups.items()}, group.__dict__)
 
-    require_whole(Path(array.group().filepath()))
+    def is_unwritten(key: Any, is_data: Callable[[Any], bool]) -> bool:
+        """Writers may switch the filling off."""
+        number = list(array.group().variables).index(array.name)
+        return ends_in_zeros(variable.array, key, is_data) or has_hole(path, number, array, as_slices(key))
+
+    require_whole(path := Path(array.group().filepath()).absolute())
     variable, root = _netcdf_variable(array), array.group()
     while root.parent is not None:
         root = root.parent
-    return replace(variable, root=contents(root), is_unwritten=partial(ends_in_zeros, variable.array))
+    return replace(variable, root=contents(root), is_unwritten=is_unwritten)
 
 
 def _netcdf_variable(array: Any) -> Variable:
@@ -74,13 +80,14 @@ def xarray_variable(array: Any) -> Variable:
     coordinates = getattr(array, "coords", {})
 
     def find(name: str, skipped: int) -> Variable | None:
-        for other in (it for it in coordinates.values() if it.attrs.get("bounds") == name and it.dtype.kind in "fiu"):
-            if (pairs := bounds_of(other)) is not None:
+        for other in (it for it in coordinates.values() if (it.attrs | it.encoding).get("bounds") == name):
+            if other.dtype.kind in "fiu" and (pairs := bounds_of(array, other, name)) is not None:
                 return Variable(pairs, name, ("", ""), {}, Encoding, find)
         if skipped or name not in coordinates:
             return None
         other = coordinates[name].variable
-        return _xarray_variable(_as_numbers(other) if other.dtype.kind in "MmO" else other, name)
+        found = _xarray_variable(_as_numbers(other) if other.dtype.kind in "MmO" else other, name)
+        return replace(found, attributes={"bounds": other.encoding.get("bounds", ""), **found.attributes})
 
     variable = _xarray_variable(array, str(getattr(array, "name", None) or ""))
     auxiliary = " ".join(str(name) for name in coordinates if name not in array.dims)

@@ -1,8 +1,9 @@
-"""A second look into the NetCDF file that an array of xarray came from."""
+"""A second look into the file or store that an array of xarray or Dask came from."""
 
 from __future__ import annotations
 
 import contextlib
+import gc
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -30,12 +31,40 @@ def variables_in(path: Path) -> Iterator[list[tuple[str, Any, Any]]]:
         yield [(name, it, it.__dict__) for name, it in file.variables.items()]
 
 
-def bounds_of(coordinate: Any) -> Any:
-    """They have an axis that the field lacks, so xarray leaves them behind. None if its file does not have them."""
-    if not (path := Path(coordinate.encoding.get("source", ""))).is_file():
-        return None
-    with contextlib.suppress(ImportError, OSError, KeyError, ValueError), variables_in(path) as variables:
-        stored = {name: array for name, array, _ in variables}
-        by_value = dict(zip(stored[coordinate.name][:].tolist(), stored[coordinate.attrs["bounds"]][:], strict=True))
+def stores_behind(array: Any) -> Iterator[Any]:
+    """The arrays of Zarr that it still refers to. This needs no knowledge of how either library arranges them."""
+    waiting, seen = [array], set()
+    while waiting:
+        if id(item := waiting.pop()) in seen:
+            continue
+        seen.add(id(item))
+        library, kind = type(item).__module__.partition(".")[0], type(item).__name__
+        if (library, kind) in (("zarr", "Array"), ("xarray", "ZarrArrayWrapper")):
+            yield item if library == "zarr" else item.get_array()
+        elif library in ("dask", "xarray") or isinstance(item, dict | list | tuple):
+            waiting += gc.get_referents(item)
+
+
+def bounds_of(array: Any, coordinate: Any, name: str) -> Any:
+    """They have an axis that the field lacks, so xarray leaves them behind. None if they cannot be found."""
+
+    def chosen(stored: Any) -> Any:
+        by_value = dict(zip(stored[coordinate.name][:].tolist(), stored[name][:], strict=True))
         return np.array([by_value[value] for value in coordinate.values.tolist()])
+
+    with contextlib.suppress(ImportError, OSError, KeyError, TypeError, ValueError):
+        for store in stores_behind(array):
+            import zarr
+
+            return chosen(
+                zarr.open_group(store.store, mode="r", path=store.path.rpartition("/")[0], **_chunks_of(store))
+            )
+        if (path := Path(coordinate.encoding.get("source", ""))).is_file():
+            with variables_in(path) as variables:
+                return chosen({its_name: stored for its_name, stored, _ in variables})
     return None
+
+
+def _chunks_of(store: Any) -> dict[str, Any]:
+    """zarr 2 keeps them apart from consolidated metadata."""
+    return {"chunk_store": store.chunk_store} if hasattr(store, "chunk_store") else {}

@@ -101,6 +101,23 @@ def ends_in_zeros(array: Sliceable, key: Any, is_data: Callable[[Any], bool]) ->
     return is_data(0) and breaks_off(array, as_slices(key), 0)
 
 
+def is_unwritten_at(path: Any, offset: int, array: Sliceable, key: Any, is_data: Callable[[Any], bool]) -> bool:
+    """Both tests, for an array that lies there in C's order."""
+    if ends_in_zeros(array, key, is_data):
+        return True
+    with open(path, "rb") as file:
+        return has_unwritten_hole(file.fileno(), offset, array.shape, array.dtype.itemsize, as_slices(key))
+
+
+def is_unwritten_in_map(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
+    """Of NumPy's memmap. A view of one, or a private copy, does not say where in the file it lies."""
+    is_the_files = not isinstance(array.base, np.ndarray) and array.mode != "c" and os.path.exists(array.filename)
+    turned, key = (array.T, key[::-1]) if np.isfortran(array) else (array, key)
+    if is_the_files:
+        return is_unwritten_at(array.filename, array.offset, turned, key, is_data)
+    return ends_in_zeros(turned, key, is_data)
+
+
 def _stored_blocks(file: int, start: int, end: int) -> Iterator[bytes]:
     try:
         while (start := os.lseek(file, start, os.SEEK_DATA)) < end:

@@ -67,9 +67,12 @@ def _without_blanks(values: Any, path: Path, number: int) -> Any:
             if values.dtype.kind != "f":
                 is_blank[tile] = values[tile] == blank
             elif scale:
-                near = np.nan_to_num(blank, nan=_USUAL_BLANK) + np.array([-2.0, 2.0])  # Dithering moves it.
-                low, high = (zero + scale * near).astype(values.dtype)
-                is_blank[tile] = (values[tile] >= low) & (values[tile] <= high) & (values[tile] != 0)
+                # Dithering moves a blank, and true values begin ten steps above it, which rounding may hide.
+                near = np.nan_to_num(blank, nan=_USUAL_BLANK) + np.array([-2.0, 2.0, 8.0])
+                low, high, least_true = (zero + scale * near).astype(values.dtype)
+                own = values[tile]
+                is_far_off = not np.any((own > high) & (own < high + scale * 2.0**29))
+                is_blank[tile] = (own >= low) & (own <= high) & ((own < least_true) | is_far_off) & (own != 0)
     masked = values.view(np.ma.MaskedArray)
     masked.mask = is_blank
     return masked if is_blank.any() else values

@@ -22,7 +22,7 @@ Table = npt.NDArray[np.int64]
 GHOSTS = "If each has ghost cells, give their number with --ghost-cells, or ghost_cells=."
 
 _SMALL_PIECE_BYTES, _SMALL_PIECES_KEPT = 2 << 20, 128
-_ROUNDING = 1e-12  # Two ranks may compute a point that they share in another order.
+_ROUNDING, _ROUNDING_OF_FLOAT32 = 1e-12, 5e-7  # Two ranks may compute a point that they share in another order.
 
 _kept: weakref.WeakKeyDictionary[FileArray, Any] = weakref.WeakKeyDictionary()  # The oldest first.
 
@@ -45,6 +45,7 @@ class _Mosaic:
     def __init__(self, pieces: Sequence[Described], lows: Table, highs: Table, margin: Any) -> None:
         self._pieces, self._lows, self._highs, self._margin = pieces, lows, highs, margin
         self.shape, self.dtype = tuple(highs.max(axis=0).tolist()), pieces[0].array.dtype
+        self._rounding = _ROUNDING_OF_FLOAT32 if np.dtype(self.dtype).name == "float32" else _ROUNDING
 
     def __getitem__(self, key: Any) -> Any:
         values = np.ma.zeros([cut.stop - cut.start for cut in key if isinstance(cut, slice)], self.dtype)
@@ -55,7 +56,7 @@ class _Mosaic:
             owns = np.True_ if piece.ghosts is None else ~piece.ghosts[own]
             if taken.any():
                 ours, theirs = (np.asarray(decode(it[taken & owns]), "f8") for it in (stored, values[place]))
-                if not np.allclose(ours, theirs, rtol=_ROUNDING, atol=0, equal_nan=True):
+                if not np.allclose(ours, theirs, rtol=self._rounding, atol=0, equal_nan=True):
                     raise BadVolume(f"{piece.name} overlaps another part, and has other values there. {GHOSTS}")
                 values[place][~taken] = stored[~taken]
             else:

@@ -123,7 +123,8 @@ def _stated_sides(parts: Sequence[Volume]) -> list[int]:
 def _require_every_rank(parts: Sequence[Volume]) -> None:
     """An absent outer layer leaves no gap in space, but mostly one in the files' numbers."""
     ranks = {int(found[-1]) for part in parts if (found := _RANK.findall(part.path))}
-    if len(ranks) == len(parts) > 1 and (absent := min({*range(1, len(ranks) + 2)} - ranks)) < max(ranks):
+    are_uneven = len(set(np.diff(sorted({0, *ranks})))) > 1  # It may be that only every fourth rank writes.
+    if len(ranks) == len(parts) and are_uneven and (absent := min({*range(1, len(ranks) + 2)} - ranks)) < max(ranks):
         raise BadVolume(
             f"the parts beside {parts[0].name} are numbered up to {max(ranks)}, but {absent} is not among them. Give "
             "them all, or to load just these, --sparse or sparse=True."
@@ -157,7 +158,7 @@ def _joined(parts: Sequence[Volume], layout: Layout) -> Described:
     whole = replace(joined([part.source for part in parts], lows, kept, ghosts), axes=axes)
     if first.whole_shape:
         whole.whole_shape = (first.whole_shape - 2 * ghosts).tolist()
-    elif sides := _stated_sides(parts):
+    elif (sides := _stated_sides(parts)) and math.prod(sides) > math.prod(whole.shape[axis] for axis in kept):
         whole.whole_shape = [sides[2 - kept.index(n)] if n in kept else size for n, size in enumerate(whole.shape)]
     if layout.ranks is None and not parts[0].sparse:
         _require_every_rank(parts)

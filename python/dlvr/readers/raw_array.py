@@ -13,8 +13,7 @@ import numpy as np
 import numpy.typing as npt
 
 from ..errors import BadVolume
-from ..metadata.described import as_slices
-from ..metadata.unwritten import ends_in_zeros, has_unwritten_hole
+from ..metadata.unwritten import is_unwritten_at
 
 # Whole rows are read, in one call for each plane, unless the wanted part is less than this share of them.
 _LEAST_SHARE_OF_ROW = 0.25
@@ -42,10 +41,7 @@ class RawArray:
     def is_unwritten(self, key: Any, is_data: Callable[[Any], bool]) -> bool:
         if self.is_fortran:
             return replace(self, shape=self.shape[::-1], is_fortran=False).is_unwritten(key[::-1], is_data)
-        if ends_in_zeros(self, key, is_data):
-            return True
-        with self.path.open("rb") as file:
-            return has_unwritten_hole(file.fileno(), self.offset, self.shape, self.dtype.itemsize, as_slices(key))
+        return is_unwritten_at(self.path, self.offset, self, key, is_data)
 
     def _read(self, cuts: list[range], shape: tuple[int, ...]) -> npt.NDArray[Any]:
         wanted = cuts[-1]

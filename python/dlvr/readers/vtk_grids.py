@@ -7,7 +7,7 @@ import itertools
 import locale
 import re
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -19,7 +19,7 @@ import numpy.typing as npt
 from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along
 from ..metadata.described import Described
-from ..metadata.unwritten import ends_in_zeros
+from ..metadata.unwritten import ends_in_zeros, has_unwritten_hole
 from ..units import is_of_time
 from .vtk_xml import require_plain_numbers
 
@@ -32,7 +32,7 @@ _NUMBER = re.compile(rb"[-+]?\d")
 _TIME_IN_TITLE = re.compile(
     r"\b(?P<machine>(?:wall|(?:wall)?clock|cpu|gpu|user|system|local|utc|gmt|creation)(?:\s+|-))?"
     r"time\s*=\s*(?P<number>[-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)(?P<more>\S?\d|\s*(?:utc|gmt)\b|z\b)?"
-    r"(?=\s*[\[(]?(?P<word>[a-z]+)\b(?!\s*=))?",
+    r"(?=\s*[\[(]?(?P<word>[a-z]+)\b(?!-|\s*[=:]))?",
     re.IGNORECASE,
 )
 # As in "2020-01-31 time=1405", or "date=20200131, time=14.05".
@@ -53,7 +53,7 @@ def _time_in_title(title: str) -> tuple[float | None, str]:
         is_clock = _DAY_OR_HOUR.match(title, stated.start("number")) or _DATE_AND_CLOCK.search(title[: stated.end()])
         if not (stated["machine"] or stated["more"] or is_clock):
             word = stated["word"] or ""
-            return float(stated["number"].lower().replace("d", "e")), word * is_of_time(word)
+            return float(stated["number"].lower().replace("d", "e")), word * (is_of_time(word) and not word.isupper())
     return None, ""
 
 
@@ -96,7 +96,7 @@ def read_legacy_vtk(path: Path) -> dict[str, Described]:
     with _checked_text(path) as checked:
         grid = read_grid(reader, checked)
     time, units = _time_in_title(reader.GetHeader() or "")
-    arrays = arrays_of(grid, time, is_raw=is_raw)
+    arrays = arrays_of(grid, time, path if is_raw else None)
     return {name: replace(array, time_units=units * (array.time == time)) for name, array in arrays.items()}
 
 
@@ -165,7 +165,15 @@ def _blanked(data: Any, shape: list[int], hidden_bit: int) -> npt.NDArray[np.boo
     return blanked
 
 
-def arrays_of(grid: Any, time: float | None = None, *, is_raw: bool = False) -> dict[str, Described]:
+def _is_unwritten(path: Path, values: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
+    """VTK does not say where an array lies, so a hole anywhere in the file counts against one that has zeros."""
+    words = path.stat().st_size // values.itemsize
+    with path.open("rb") as file:
+        has_hole = has_unwritten_hole(file.fileno(), 0, [words], values.itemsize, [slice(0, words)])
+    return (has_hole and not values.all()) or ends_in_zeros(values, key, is_data)
+
+
+def arrays_of(grid: Any, time: float | None = None, raw_file: Path | None = None) -> dict[str, Described]:
     """Each component of a vector is an array of its own, such as `velocity/0`."""
     time = time_of(grid, time)
     sizes = list(reversed(grid.GetDimensions()))
@@ -193,6 +201,6 @@ def arrays_of(grid: Any, time: float | None = None, *, is_raw: bool = False) -> 
                     array, axes=(axes or [])[::-1], irregularity="" if axes else TURNED, field=name, time=time
                 )
                 own.ghosts = ghosts if ghosts.any() else None
-                if is_raw and own.ghosts is None:
-                    own.is_unwritten = partial(ends_in_zeros, values[..., component])
+                if raw_file and own.ghosts is None:
+                    own.is_unwritten = partial(_is_unwritten, raw_file, values[..., component])
     return found

@@ -53,7 +53,7 @@ def _pieces(files: list[tuple[Path, Element]], whole: Any) -> Iterator[tuple[Any
         for lone, piece in lone_pieces(path, root):
             extent = _common(_common(_extent(piece), _extent(_grid_element(root), "WholeExtent")), wanted)
             if np.all(extent[1] - extent[0] >= (whole[1] > whole[0])):
-                arrays = arrays_of(_read(lone, root, extent), is_raw=is_raw)
+                arrays = arrays_of(_read(lone, root, extent), raw_file=path if is_raw else None)
                 yield extent, {name: replace(array, path=str(path)) for name, array in arrays.items()}
 
 
@@ -98,9 +98,12 @@ def read_xml_vtk(path: Path) -> dict[str, Described]:
     } - {None}
     time = _the_one(times or {values[0] for values in stated("TimeValues") if values}, "times")
 
-    found = {}
+    found, listed = {}, {array.get("Name") for array in root.iter("PDataArray")}
     for name in (name for name in pieces[0][1] if all(name in arrays for _, arrays in pieces)):
         parts, in_cells = [arrays[name] for _, arrays in pieces], name.startswith("cells/")
+        own = name.partition("/")[2]
+        if listed and listed.isdisjoint((own, own.rpartition("/")[0])):
+            continue
         axes = axes_of(frame, in_cells)
         found[name] = replace(
             joined(parts, extents[:, 0, ::-1]) if len(parts) > 1 else parts[0],

@@ -34,6 +34,7 @@ void require_same_fields(const Json& has, const Json& wanted) {
     if (value == wanted.at(key)) continue;
     differences += fmt::format("{}{}: the dataset has {}, not {}", differences.empty() ? "" : "; ", key, dump(value),
                                dump(wanted.at(key)));
+    if (key.ends_with("units") && value == Json("")) differences += " (state \"\" if all its files had these)";
     if (key == "timesteps" && value < wanted.at(key)) differences += " (append to add more)";
   }
   if (!differences.empty()) clash(differences);
@@ -109,7 +110,10 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
   const bool follows_bare_values = has.units.empty() && has.scale == 1 && has.offset == 0 && !wanted->units.empty() &&
                                    !are_spelt_alike(dataset.units, wanted->units);
   if (has.scale != wanted->scale || has.offset != wanted->offset) {
-    if ((in_other_units || follows_bare_values) && names_units && !dataset.units.empty()) return;
+    // An offset may be left out only if it had led to the units that this file has already.
+    const bool needs_no_offset = has.scale == 1 && in_other_units && are_spelt_alike(wanted->units, dataset.units);
+    const bool lacks_offset = has.offset != 0 && wanted->offset == 0 && !needs_no_offset;
+    if ((in_other_units || follows_bare_values) && !lacks_offset && names_units && !dataset.units.empty()) return;
     clash(
         fmt::format("conversion: the dataset was loaded with the scale {} and the offset {}, not {} and {}. Give "
                     "the same for every timestep.",
@@ -124,7 +128,8 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
 std::pair<std::string, std::string> split_path(const std::string& path) {
   const size_t name = path.rfind('/') + 1;
   static const std::regex no_word(
-      R"(((?:component|dust|fluid|level|material|phase|species|type)[_/]?\d+)|\de[-+]\d|[^/a-z])", std::regex::icase);
+      R"((time_?level|(?:component|dust|fluid|level|material|phase|species|type)[_/]?\d+)|\de[-+]\d|[^/a-z])",
+      std::regex::icase);
   return {std::regex_replace(path.substr(0, name), no_word, "$1"), path.substr(name)};
 }
 

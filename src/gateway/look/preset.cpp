@@ -109,10 +109,17 @@ struct Ruler {
 };
 
 // A preset that was saved on a log scale need not say so. Even steps would pass over its low decades.
-bool crowd_at_low_end(const std::vector<Knot>& knots) {
-  const double low = knots.front().value, step = (knots.back().value - low) / (Colormap::kMostColours - 1);
-  return low > 0 &&
-         std::ranges::any_of(knots, [&](const Knot& knot) { return knot.value > 1.5 * low && knot.value < step; });
+bool are_spaced_by_ratio(const std::vector<Knot>& knots) {
+  const auto least_gap = [&](bool by_ratio) {
+    const Ruler ruler{knots.front().value, knots.back().value, by_ratio};
+    double least = 1;
+    for (size_t n = 1; n < knots.size(); ++n) {
+      const double gap = ruler.position_of(knots[n].value) - ruler.position_of(knots[n - 1].value);
+      if (gap > 0) least = std::min(least, gap);
+    }
+    return least * (Colormap::kMostColours - 1);
+  };
+  return knots.front().value > 0 && least_gap(false) < 0.5 && least_gap(true) > 0.5;
 }
 
 // The knots around a value, and how far it lies between them.
@@ -230,7 +237,7 @@ Json style_of_preset(std::string_view file, const std::string& name, bool keeps_
   const auto log = preset.find("UseLogScale");
   const bool is_log = log && (log->json() == true || log->json() == 1);
   const std::vector<Knot> colours = knots_of(preset["RGBPoints"], file.size(), is_log);
-  const Ruler ruler{colours.front().value, colours.back().value, !is_log && crowd_at_low_end(colours)};
+  const Ruler ruler{colours.front().value, colours.back().value, keeps_range && !log && are_spaced_by_ratio(colours)};
   Json style = {{"colormap", colormap_of(colours, space_of(preset), ruler)}};
   if (const auto points = preset.find("Points")) {
     // As in ParaView, colours and opacities that are laid over the data's range each span all of it.
