@@ -7,8 +7,8 @@ namespace dlvr {
 
 void Allowance::Claim::remove(size_t bytes) {
   wanted_bytes_ -= std::min(bytes, wanted_bytes_);
-  const size_t kept_bytes = std::min(granted_bytes_, wanted_bytes_);
-  allowance_.free_bytes_ += std::exchange(granted_bytes_, kept_bytes) - kept_bytes;
+  // Even if it waits for more, or those that wait could hold all between them.
+  allowance_.set_granted(*this, granted_bytes_ - std::min(bytes, granted_bytes_));
   allowance_.grant_waiting();
 }
 
@@ -25,14 +25,29 @@ void Allowance::Claim::when_granted(std::function<void()> granted) {
   allowance_.grant_waiting();
 }
 
+void Allowance::set_granted(Claim& claim, size_t bytes) {
+  const size_t before = std::exchange(claim.granted_bytes_, bytes);
+  if (before == bytes) return;
+  free_bytes_ = free_bytes_ + before - bytes;
+  size_t& of_host = granted_bytes_[claim.host_];
+  of_host = of_host - before + bytes;
+  if (of_host == 0) granted_bytes_.erase(claim.host_);
+}
+
+bool Allowance::is_within_share(const Claim& claim) const {
+  const auto host = granted_bytes_.find(claim.host_);
+  const size_t of_others = host == granted_bytes_.end() ? 0 : host->second - claim.granted_bytes_;
+  return of_others + claim.wanted_bytes_ <= share_bytes_;
+}
+
 void Allowance::grant_waiting() {
-  while (!waiting_.empty()) {
-    Claim& claim = *waiting_.front();
-    const size_t lacking_bytes = claim.wanted_bytes_ - claim.granted_bytes_;
-    if (lacking_bytes > free_bytes_) return;
-    waiting_.pop_front();
-    free_bytes_ -= lacking_bytes;
-    claim.granted_bytes_ = claim.wanted_bytes_;
+  while (true) {
+    const auto next = std::ranges::find_if(waiting_, [this](const Claim* claim) { return is_within_share(*claim); });
+    if (next == waiting_.end()) return;
+    Claim& claim = **next;
+    if (claim.wanted_bytes_ - claim.granted_bytes_ > free_bytes_) return;
+    waiting_.erase(next);
+    set_granted(claim, claim.wanted_bytes_);
     std::exchange(claim.granted_, nullptr)();
   }
 }

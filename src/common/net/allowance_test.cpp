@@ -14,8 +14,8 @@ class AllowanceTest : public testing::Test {
     claim.when_granted([this, name] { granted_ += name; });
   }
 
-  Allowance allowance_{100};
-  Allowance::Claim a_{allowance_}, b_{allowance_}, c_{allowance_};
+  Allowance allowance_{100, 60};
+  Allowance::Claim a_{allowance_, "a"}, b_{allowance_, "b"}, c_{allowance_, "c"};
   std::string granted_;
 };
 
@@ -27,6 +27,16 @@ TEST_F(AllowanceTest, ASmallClaimDoesNotOvertakeALargeOne) {
   EXPECT_EQ(granted_, "a");
   a_.remove(20);
   EXPECT_EQ(granted_, "abc");
+}
+
+TEST_F(AllowanceTest, OneHostCannotTakeItAllOrHoldUpOthers) {
+  Allowance::Claim second(allowance_, "a");
+  want(a_, 60, 'a');
+  want(second, 40, 'A');
+  want(b_, 40, 'b');
+  EXPECT_EQ(granted_, "ab");
+  a_.remove(40);
+  EXPECT_EQ(granted_, "abA");
 }
 
 TEST_F(AllowanceTest, WhoeverHasTheirBytesCarriesOnWhileOthersWait) {

@@ -164,7 +164,9 @@ struct Endpoint::State {
         co_return;
       }
       if (!allowed.contains(peer.role) || (peer.role == Role::anonymous && io_thread)) co_return;
-      if (peer.role == Role::anonymous && anonymous_connections >= limits.anonymous && !drop_stranger()) co_return;
+      if (peer.role == Role::anonymous && anonymous_connections >= limits.anonymous && !drop_stranger() &&
+          !drop_past_share(stream->lowest_layer().remote_endpoint().address().to_string()))
+        co_return;
       const auto connection = adopt(stream, std::move(peer), false, io_thread);
       connection->start_reading();
       for (const auto& observer : accept_observers) observer(connection);
@@ -179,6 +181,21 @@ struct Endpoint::State {
     const auto oldest = std::ranges::find_if(connections, is_stranger);
     if (oldest == connections.end()) return false;
     (*oldest)->close();
+    return true;
+  }
+
+  // A host that has most of the loaders' connections gives its idlest up for a caller from elsewhere.
+  bool drop_past_share(const std::string& caller) {
+    std::map<std::string, std::vector<TlsConnection*>> by_host;
+    for (const auto& connection : connections) {
+      if (connection->is_open() && connection->peer().role == Role::anonymous)
+        by_host[connection->peer_host()].push_back(connection.get());
+    }
+    const auto greedy = std::ranges::find_if(by_host, [&](const auto& host) {
+      return host.first != caller && 2 * host.second.size() > anonymous_connections;
+    });
+    if (greedy == by_host.end()) return false;
+    std::ranges::min(greedy->second, {}, &TlsConnection::last_heard)->close();
     return true;
   }
 

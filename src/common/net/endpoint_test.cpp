@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <random>
 
+#include "common/net/address.h"
 #include "common/net/test_network.h"
 #include "common/protocol/common.pb.h"
 #include "common/protocol/net.pb.h"
@@ -208,6 +209,21 @@ TEST_F(EndpointTest, StrangersGiveWayToLoaders) {
   EXPECT_EQ(reason_of([&] { introduced(dial()); }), "no fault");
   EXPECT_EQ(reason_of([&] { ask(stranger); }), "connection_lost");
   EXPECT_EQ(reason_of([&] { introduced(early); }), "no fault");
+}
+
+TEST_F(EndpointTest, OneHostsLoadersCannotKeepAnothersOut) {
+  Endpoint& holder = add_holder();
+  let_guests_in(holder);
+  const std::string address = holder.listen("127.0.0.1:0", kEveryone, {.anonymous = 2});
+  const auto dial_from = [&](const char* host) {
+    asio::ip::tcp::socket socket(holder.loop(), {asio::ip::make_address(host), 0});
+    socket.connect({asio::ip::address_v4::loopback(), HostPort::parse(address).port});
+    return run(add_guest().dial_over(std::move(socket), Role::holder, "h1"));
+  };
+  const ConnectionPtr idlest = introduced(dial_from("127.0.0.1")), later = introduced(dial_from("127.0.0.1"));
+  EXPECT_EQ(reason_of([&] { introduced(dial_from("127.0.0.2")); }), "no fault");
+  EXPECT_EQ(reason_of([&] { introduced(idlest); }), "connection_lost");
+  EXPECT_EQ(reason_of([&] { introduced(later); }), "no fault");
 }
 
 TEST_F(EndpointTest, ASharedDialIsReusedUntilItCloses) {

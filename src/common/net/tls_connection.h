@@ -25,7 +25,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     Link link;
     // For anonymous peers' messages that are arriving or being handled. A peer that finds it used up is not read from
     // until its turn, so many loaders at once are slowed and not turned away.
-    Allowance anonymous_bytes{size_t{1} << 30};
+    Allowance anonymous_bytes{size_t{1} << 30, size_t{1} << 29};
     BulkGate bulk_gate;
     Scavenger::Crew scavengers;
     std::optional<UplinkMeter> uplink;  // Only a holder has one.
@@ -116,7 +116,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   std::unordered_map<uint32_t, std::shared_ptr<WaitingCall>> waiting_calls_;
   size_t served_calls_ = 0;
   Guest guest_;  // For an anonymous peer, whose socket is always on the loop.
-  Allowance::Claim reserved_{shared_.anonymous_bytes};
+  Allowance::Claim reserved_{shared_.anonymous_bytes, peer_host_};
   std::vector<std::function<void()>> close_observers_;
 
   // These belong to the socket's thread.
