@@ -15,5 +15,6 @@
 | A linear preset with one low point was laid out by ratio. | Only with its range kept, with no scale stated, and if all its points survive. |
 | Sound parts were refused: one bit off, from every fourth rank, or with the whole's shape in another order. | Each is allowed. |
 | Any offset passed for a conversion, and other units excused a forgotten one. | Only that of 0 °C converts, and the gateway misses a forgotten one. |
+| A command's `--offset` was converted with the values. | Only units that a `Volume` was given convert its offset. |
 | Holes in classic NetCDF, binary VTK and mapped arrays were saved. | They get the test for holes too. |
 | `decode_coords="all"` and `open_zarr` lost `bounds`. | They are looked for there too. |

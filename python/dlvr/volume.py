@@ -155,9 +155,8 @@ class Volume:
         stated = _given(description)
         if "times" in description:  # Their units are not those of its own time.
             stated.pop("time_units", None)
-        is_of_the_user = self.units and not (
-            self.stored_units and isinstance(self.scale, _Unstated) and not self.offset
-        )
+        is_only_converted = self.stored_units and isinstance(self.scale, _Unstated) and not self.offset
+        is_of_the_user = "units" in self._named and not is_only_converted
         if is_of_the_user and (by := factor(self.units, stated.get("units", self.units))) != 1:
             if by is None:
                 raise BadVolume(f"{self.name} is in {self.units}, and no known factor leads to {stated['units']}")

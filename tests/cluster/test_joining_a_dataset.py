@@ -80,6 +80,24 @@ def test_other_units_excuse_no_forgotten_offset(ingest):
     assert ingest(*options, "--time", 1, "--offset=-1e3", "hPa")[0] == 0
 
 
+@pytest.mark.parametrize(
+    ("units", "option", "values"),
+    [("hPa", "--offset=-5", 100 * RAMP - 5), ("hPa", "--scale=1", RAMP), ("code", "--scale=1", RAMP)],
+)
+def test_the_scale_and_the_offset_lead_to_the_stated_units(cluster, ingest, units, option, values):
+    field().assign_attrs(units=units).to_netcdf("a.nc")
+    ingest(name := next(NAMES), "--units", "Pa", option, "a.nc")
+    np.testing.assert_array_equal(read_back(cluster, name), values)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway cannot tell a found factor from a --scale")
+def test_a_converted_run_takes_an_append_that_spells_its_units_otherwise(ingest):
+    name = next(NAMES)
+    for time, units in enumerate(["kg/m3", "kg m-3"]):
+        field().assign_attrs(units=units).to_netcdf(f"{time}.nc")
+        assert ingest(name, "--append", "--time", time, "--units", "g/cm3", f"{time}.nc")[0] == 0
+
+
 def test_a_file_never_lands_under_another_time(cluster, ingest):
     files = [hdf5(f"s{n}.h5", {"rho": RAMP + n}, time=time) for n, time in enumerate([0.1, 0.2, 0.3])]
     assert "out of order" in ingest(next(NAMES), "--times", "100,200,300", *files[::-1])[1]
