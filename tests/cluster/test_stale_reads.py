@@ -107,7 +107,10 @@ def test_a_denial_from_memory_says_so(cluster: Cluster) -> None:
 
 
 def test_a_dead_director_is_replaced_though_the_watch_missed_its_end(cluster: Cluster, leader: MemberProxy) -> None:
+    cluster.gateways[1].kill()
     wait_for(lambda: director_of(cluster) == cluster.gateways[0], "the other gateway to direct")
+    cluster.gateways[1].restart()
+    cluster.wait_until_serving()
     wait_for(lambda: status_of(cluster, gateway=1)["repair"]["current"], "the director's last write")
     cluster.gateways[0].kill()
     assert status_of(cluster, gateway=1)["catalog_up"]
