@@ -38,7 +38,7 @@ A deletion does cover an upload that the catalog had given up, if the dataset ha
 | fact | confirmed once it is on | a recovery hears |
 |---|---|---|
 | a block | copies in three groups | after a loss, every holder; after a cold start, all but two groups |
-| a deletion, a revocation | most holders in service | half of them, before any user is served |
+| a deletion, a revocation | most holders, leaving out part-time ones that are away | half of them, before any user is served |
 | a holder's joining | each gateway's disk, and each live holder | the same |
 
 **What a holder lacks proves nothing if its folder has gaps:** it began empty, or a note was damaged, and no sound catalog has filled it in since. Such a holder counts as listed, but as no witness.

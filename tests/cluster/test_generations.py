@@ -175,7 +175,7 @@ def test_an_edit_that_adds_nothing_outlasts_the_catalog(start_cluster: StartClus
 
 
 def test_nothing_is_taken_away_for_good_until_most_holders_know(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(*NO_REPAIR, holders=4)
+    cluster = start_cluster("--set", "repair_grace_s=0", holders=4)
     volume, token = Noise(cluster, side=1), cluster.run("token create", "eve").stdout.strip()
     calls = ("DELETE", "/v1/tokens/eve"), ("DELETE", "/v1/datasets/noise"), ("PUT", "/v1/holders/stranger/revoked")
     only_these_run(cluster, cluster.holders[:2])

@@ -116,7 +116,7 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
   };
   co_await context.notes.spread();
   if (!context.catalog.directory().deleted.empty())
-    co_await require_kept_by_most(context.roster, revocations.session(), keepers);
+    co_await require_kept_by_most(context, revocations.session(), keepers);
   if (!dataset) throw context.denial(no_such_dataset(name));
 }
 

@@ -82,7 +82,7 @@ Async<> RevocationCopies::spread_to_most() {
     return holders;
   };
   co_await spread();
-  if (!in_order_.empty()) co_await require_kept_by_most(context_.roster, session_, keepers);
+  if (!in_order_.empty()) co_await require_kept_by_most(context_, session_, keepers);
 }
 
 bool RevocationCopies::are_kept() const {
