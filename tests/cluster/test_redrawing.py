@@ -24,8 +24,8 @@ def cluster(start_module_cluster):
 def client(cluster):
     client = dlvr.Client.local(cluster.dir)
     client.upload("rho", RAMP / 1000, 100 * RAMP, progress=False)
-    for name in "heat", "speed":
-        client.upload(name, 9 * RAMP, RAMP, beside="rho", progress=False)
+    for name, top in ("heat", 9), ("speed", 7):
+        client.upload(name, top * RAMP, RAMP, beside="rho", progress=False)
     return client
 
 
