@@ -103,3 +103,14 @@ def test_the_certificate_of_a_holder_that_is_off_still_counts(start_cluster: Sta
     holder.kill()
     gateway.restart()
     wait_for(lambda: gateway.metrics()["dlvr_certificate_seconds_left"] <= 5 * 24 * 3600, "the alert")
+
+
+def test_fields_stay_together_when_the_one_between_them_is_deleted(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "cluster_edge=1", *NO_REGIONS)
+    density = Noise(cluster, name="density").put_all()
+    Noise(cluster, name="heat")
+    assert cluster.call("PUT", "/v1/datasets/speed", {"beside": "heat", "timesteps": 1}).status < 300
+    cluster.run("dataset move", "heat", "--beside", "density")
+    cluster.run("dataset delete", "heat")
+    speed = Noise(cluster, name="speed").put_all()
+    wait_for(lambda: lie_together(density, speed), "the fields to lie together", pause_s=0.5)

@@ -17,6 +17,7 @@
 #include "gateway/blocks/reading.h"
 #include "gateway/blocks/reading_back.h"
 #include "gateway/blocks/saving.h"
+#include "gateway/cluster/family_ties.h"
 #include "gateway/cluster/member_names.h"
 #include "gateway/cluster/status.h"
 #include "gateway/recovery/missing_holders.h"
@@ -349,6 +350,7 @@ Async<Listing<std::vector<DatasetState>>> DataService::datasets() {
 Async<void> DataService::delete_dataset(std::string name, Permit permit) {
   co_await parts_->context.catalog.catch_up();
   co_await parts_->recovery.require_back(name, 0);
+  co_await hand_on_family_ties(parts_->context.catalog, name);
   co_await dlvr::delete_dataset(parts_->context, parts_->revocations, std::move(name), std::move(permit));
 }
 
