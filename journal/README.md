@@ -58,6 +58,8 @@ One page for each key design decision: the problem, the options with their numbe
 | | [large-catalogs](large-catalogs.md) | How do twenty fields fit into the catalog and the gateways? |
 | | [recovery](recovery.md) | How is a lost catalog rebuilt? |
 | | [recovering](recovering.md) | What is enough to trust a catalog after a cold start? |
+| | [generations](generations.md) | What proves, after a loss, what was saved and what was deleted? |
+| | [unknown-is-not-no](unknown-is-not-no.md) | What may a gateway say without the catalog? |
 | | [final-drains](final-drains.md) | How does a drain outlast a restore? |
 | | [late-mounts](late-mounts.md) | How does a holder know that a mount hides its blocks? |
 | | [receipts](receipts.md) | How does a holder know that its copy was saved? |
@@ -69,6 +71,7 @@ One page for each key design decision: the problem, the options with their numbe
 | users | [ingest](ingest.md) | How do volumes get in? |
 | | [loading](loading.md) | What kept loading from the links' speed? |
 | | [sharing-a-gateway](sharing-a-gateway.md) | What may one user take of a gateway? |
+| | [exact-expressions](exact-expressions.md) | How do logarithms agree with NumPy, and when is float32 too narrow? |
 | | [numbers](numbers.md) | How do values, slices and figures get out? |
 | | [reductions](reductions.md) | How does a sum get the same bits from whichever holders answer? |
 | | [oblique-projections](oblique-projections.md) | What is a pixel of a projection along any direction? |
@@ -78,6 +81,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [assembled-volumes](assembled-volumes.md) | How are ranks' files joined, and spherical grids resampled? |
 | | [importers](importers.md) | How does one file give one result by every route? |
 | | [one-reader](one-reader.md) | Where are files' conventions interpreted, and at what cost? |
+| | [units-and-joining](units-and-joining.md) | What is the one rule for units, for pieces, and for unfinished files? |
 | | [refusing-what-is-ambiguous](refusing-what-is-ambiguous.md) | Which axes, coordinates and unwritten parts are not guessed? |
 | | [yt-cells](yt-cells.md) | Why does `from_yt` take no covering grid? |
 | | [viewer-verdict](viewer-verdict.md) | Who says that a picture is current? |
