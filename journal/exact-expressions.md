@@ -29,7 +29,7 @@ Squares of densities in cgs units are about 1e-48, and each voxel's result is ro
 | Keep doubles | Every kernel and packed total would need a second form, and a derived dataset would no longer equal its expression. Not built. |
 | Refuse if the largest value that counts is too small | One clump still hides that a profile's outer bins are 0. |
 | Refuse if any is too small | It refuses a Gaussian weight, whose tail is harmless. |
-| Refuse if a result could feel it (chosen) | Sums and bins are judged by their totals. Pixels are not looked at, so a picture is refused if any of its values or weights is too small. |
+| Refuse if a result could feel it (chosen) | Sums, bins and pixels are judged by their totals. A weighted picture is refused if any of its values or weights is too small. |
 
 The first version judged weights by their own sum. The seeded test found an integral that was off by 3e-5, since its smallest weights had the largest values.
 

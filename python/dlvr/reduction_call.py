@@ -161,12 +161,12 @@ def _post_in_rounds(
     heard = threading.Event()
 
     def on_line(text: bytes) -> memoryview | None:
+        if not heard.is_set() and not gateways.have_answered and len(gateways.urls) == 1:
+            with contextlib.suppress(Unreachable):
+                gateways.probe(gateways.urls[0], LONGEST_ROUND_TRIP_S)
         heard.set()
         return take(text)
 
-    if len(gateways.urls) == 1 and not gateways.have_answered:
-        with contextlib.suppress(Unreachable):
-            gateways.probe(gateways.urls[0], LONGEST_ROUND_TRIP_S)
     rounds: Counter[int] = Counter()
     while True:
         heard.clear()

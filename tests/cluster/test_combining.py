@@ -60,6 +60,13 @@ def test_spellings_and_times_in_single_precision_are_no_obstacle(client):
         client.statistics("early * late")
 
 
+def test_prefixes_may_be_spelt_out(client):
+    for n, spellings in enumerate([("\N{MICRO SIGN}m", "micrometers"), ("nm", "nanometre"), ("Rsun", "R_sun")]):
+        client.upload(f"short{n}", ONES, length_units=spellings[0])
+        client.upload(f"long{n}", ONES, length_units=spellings[1])
+        assert client.statistics(f"short{n} * long{n}").mean == 1
+
+
 def test_a_derived_dataset_has_the_times_and_units_of_any_input(client):
     made = client.derive("masked", "bare * density")
     assert (made["times"], made["time_units"], made["length_units"]) == ([0, 0.1, 0.2], "s", "km")

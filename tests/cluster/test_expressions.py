@@ -132,6 +132,27 @@ def test_only_voxels_that_count_decide_whether_floats_will_do(run):
     assert client.profile(named("exp(-x**2) * mask"), by="x").mean[-1] == 0
 
 
+@pytest.fixture(scope="module")
+def floored(client):
+    """An expression that is 5e-11, but for one voxel of 1e-40."""
+    nickel = np.full((16, 16, 16), 0.5, "f4")
+    nickel[3, 4, 5] = 1e-30
+    client.upload("nickel", nickel)
+    return "1e-10 * nickel"
+
+
+def test_one_voxel_at_a_floor_causes_no_refusal(client, floored):
+    assert client.project(floored).values.min() == pytest.approx(15 * 5e-11, rel=1e-6, abs=0)
+    assert client.project(floored, kind="max").values.min() == np.float32(5e-11)
+    assert client.histogram(floored, bins=2).count.tolist() == [1, 16**3 - 1]
+    assert client.statistics("nickel", where={floored: (0, None)}).count == 16**3
+
+
+@pytest.mark.xfail(strict=True, raises=dlvr.Refused, reason="the gateway cannot bound a weighted pixel's error")
+def test_nor_does_it_in_a_weighted_picture(client, floored):
+    assert client.project("nickel", kind="mean", weight=floored).values.min() == pytest.approx(0.5)
+
+
 def test_a_nearly_uniform_block_of_256_has_nearly_no_deviation(client):
     ambient = np.full((128, 256, 256), 1.6726e-24 * 1.3, "f4")
     ambient[::64, ::64, ::8] = np.nextafter(ambient[0, 0, 0], np.float32(1))

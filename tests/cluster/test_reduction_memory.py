@@ -9,7 +9,7 @@ import pytest
 
 import dlvr
 
-ROOM_MB = 80
+ROOM_MB = 110  # For one block of 66 MiB and whatever else the process takes meanwhile, but not for two.
 WHOLE_BLOCKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block of each field is read whole")
 
 
@@ -17,7 +17,7 @@ def peak_mb(holder):
     return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{holder.pid}/status").read_text())[1]) / 1024
 
 
-@pytest.mark.parametrize(("fields", "blocks"), [("a", 2), pytest.param("ab", 1, marks=WHOLE_BLOCKS)])
+@pytest.mark.parametrize(("fields", "blocks"), [("a", 2), pytest.param("abc", 1, marks=WHOLE_BLOCKS)])
 def test_blocks_of_256_stay_within_the_room(start_cluster, fields, blocks):
     cluster = start_cluster("--set", f"holder.drawing_mb={ROOM_MB}", holders=3)
     client, holder = dlvr.Client.local(cluster.dir), cluster.holders[0]

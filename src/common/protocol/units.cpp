@@ -11,15 +11,23 @@ namespace {
 
 // Other units stay as they are.
 std::string symbol_of(const std::string& unit) {
-  static const std::map<std::string, std::string> symbols{
-      {"meter", "m"},        {"metre", "m"},        {"centimeter", "cm"}, {"centimetre", "cm"}, {"millimeter", "mm"},
-      {"millimetre", "mm"},  {"kilometer", "km"},   {"kilometre", "km"},  {"parsec", "pc"},     {"kiloparsec", "kpc"},
-      {"megaparsec", "Mpc"}, {"millisecond", "ms"}, {"second", "s"},      {"sec", "s"},         {"minute", "min"},
-      {"hour", "h"},         {"hr", "h"},           {"day", "d"},         {"year", "yr"},       {"au", "au"}};
+  using Symbols = std::map<std::string, std::string>;
+  static const Symbols prefixes{{"", ""},       {"femto", "f"}, {"pico", "p"},  {"nano", "n"},
+                                {"micro", "u"}, {"milli", "m"}, {"centi", "c"}, {"deci", "d"},
+                                {"kilo", "k"},  {"mega", "M"},  {"giga", "G"}};
+  static const Symbols units{{"meter", "m"},    {"metre", "m"},   {"micron", "um"},  {"parsec", "pc"}, {"au", "au"},
+                             {"angstrom", "Å"}, {"rsun", "Rsun"}, {"r_sun", "Rsun"}, {"second", "s"},  {"sec", "s"},
+                             {"minute", "min"}, {"hour", "h"},    {"hr", "h"},       {"day", "d"},     {"year", "yr"}};
+  for (const std::string_view micro : {"\u00b5", "\u03bc"}) {
+    if (unit.starts_with(micro)) return "u" + unit.substr(micro.size());
+  }
   std::string name = boost::to_lower_copy(unit);
   if (name.ends_with('s')) name.pop_back();
-  const auto found = symbols.find(name);
-  return found == symbols.end() ? unit : found->second;
+  for (const auto& [prefix, letter] : prefixes) {
+    const auto found = name.starts_with(prefix) ? units.find(name.substr(prefix.size())) : units.end();
+    if (found != units.end()) return letter + found->second;
+  }
+  return unit;
 }
 
 // One spelling for "hours since 2020-01-01" and "hour since 2020-1-1T00:00:00Z".

@@ -42,10 +42,15 @@ bool may_feel_underflow(const wire::Reduction& reduction, int field, const Total
 bool has_tiny_threshold(const wire::Reduction& reduction, int field) {
   const auto is_tiny = [](double threshold) { return std::abs(threshold) < FLT_MIN; };
   const auto has_tiny_edge = [&](const wire::BinAxis& axis) {
-    return axis.by() == wire::BinAxis::VALUE && std::cmp_equal(axis.field(), field) &&
-           std::ranges::any_of(axis.edges(), [&](double edge) { return edge != 0 && is_tiny(edge); });
+    if (axis.by() != wire::BinAxis::VALUE || std::cmp_not_equal(axis.field(), field)) return false;
+    return std::ranges::any_of(axis.edges(), [&](double edge) {
+      // An automatic range ends at rounded values, and so leaves none out.
+      const bool is_extreme = (edge == axis.edges(0) || edge == *axis.edges().rbegin()) && float_at_least(edge) == edge;
+      return edge != 0 && is_tiny(edge) && !is_extreme;
+    });
   };
-  return is_tiny(reduction.ranges(field).low()) || is_tiny(reduction.ranges(field).high()) ||
+  const wire::ValueRange& range = reduction.ranges(field);
+  return (range.low() != 0 && is_tiny(range.low())) || is_tiny(range.high()) ||
          std::ranges::any_of(reduction.axes(), has_tiny_edge);
 }
 

@@ -190,7 +190,9 @@ class Reducer {
   // Of the passes since the last call.
   void require_sound_rounding(const wire::Reduction& reduction, const std::vector<std::string>& fields,
                               const Totals* totals) {
-    const auto magnitudes = std::exchange(magnitudes_, {});
+    auto magnitudes = std::exchange(magnitudes_, {});
+    const bool is_bright_picture = !totals && !std::exchange(has_faint_pixel_, false);
+    if (is_bright_picture && !has_tiny_threshold(reduction, 0)) magnitudes[0] = {};
     for (int field = 0; field < std::ssize(fields); ++field)
       require_harmless_underflow(fields[field], magnitudes[field], reduction, field, totals);
   }
@@ -223,11 +225,20 @@ class Reducer {
       wire::Reduction part = part_of(whole, number);
       ColumnTotals totals = co_await pass<ColumnTotals>(part, request_.fields, timestep, missing);
       const auto write = [&] {
+        has_faint_pixel_ |= magnitudes_[0].smallest < FLT_MIN && has_faint_pixel(whole, totals);
         return part_line(whole, part, std::exchange(totals, {}), timestep, request_.wants_binary);
       };
       std::string line = co_await off_loop_if_large(totals.size(), write);
       co_await hooks_.send(std::move(line));
     }
+  }
+
+  // Whether values below float32's range could change one. Weights may magnify them by any amount.
+  bool has_faint_pixel(const wire::Reduction& picture, const ColumnTotals& totals) const {
+    const Box volume = geometry().bounds_of(geometry().grid());
+    const double depth = picture.columns().of() == wire::Columns::INTEGRAL ? length(volume.max - volume.min) : 1;
+    const auto is_faint = [depth](double value) { return std::abs(value) < FLT_MIN * depth; };
+    return picture.has_weight() || std::ranges::any_of(totals.values(), is_faint);
   }
 
   // Reads each block once. Adds to `missing` those that it may go without.
@@ -299,6 +310,7 @@ class Reducer {
   std::vector<DatasetPtr> datasets_;
   std::vector<uint32_t> timesteps_;
   std::array<Magnitudes, kMaxReducedFields> magnitudes_;  // By field, in this timestep.
+  bool has_faint_pixel_ = false;                          // Likewise, among those that underflow may have reached.
   size_t passes_ = 1;
   double passes_done_ = 0;
 };
