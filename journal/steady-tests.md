@@ -82,7 +82,7 @@ Later runs found two more, each once.
 | thread | `51f9a86` | all 232 | 8, 4 | 0 | 4 |
 | thread | `23bece2` | 54 | 2, 2 | 0 | 6 |
 
-The two are that drain, and a hung disk that lacked a pack afterwards. A model later made that symptom on purpose, and the packs that went were all fourth copies. So the test now waits until there are none before it spoils the disk.
+The two are that drain, and a hung disk that lacked a pack afterwards. A model later made that symptom on purpose, and the packs that went were all fourth copies. So the test now waits until there are none before it spoils the disk. That was not enough, probably since a cube can still move while the disk hangs. So until the holder is out of service, the test requires as many packs as it has copies on record, and after that every pack.
 
 The four are the failover tests that post a frame. It is the second gateway's first, so that gateway allows 40 ms for composing its megapixel.
 Under the sanitizer that takes 210 to 290 ms, against 15 on one core with AVX2. Streams pass, as their previews correct the estimate first.

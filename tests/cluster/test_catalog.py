@@ -215,6 +215,7 @@ def etcd_that_opens_slowly(member: Node, folder: Path) -> dict[str, str]:
     (folder / "etcd").write_text(
         f"#!{sys.executable}\n"
         "import os, socket, sys, time\n"
+        f"if '--version' in sys.argv: os.execv({shutil.which('etcd')!r}, sys.argv)\n"
         "os.remove(__file__)\n"
         f"ports = [socket.create_server(address) for address in {addresses_of(member)}]\n"
         "time.sleep(15)\n"

@@ -52,7 +52,16 @@ def test_a_holder_whose_disk_fails_is_repaired_around(start_cluster: StartCluste
         shutil.rmtree(sick.dir)
     sick.resume()
 
-    wait_for(lambda: complaint in health_of(sick), "the holder to say what is wrong")
+    def complains() -> bool:
+        """Until then a cube may move off it, which leaves a spare copy to be dropped."""
+        if fault != "removed":
+            on_record = copies_on(cluster, sick)
+            on_disk = sum(path.suffix == ".blocks" for path in sick.dir.iterdir())
+            assert on_disk >= min(on_record, copies_on(cluster, sick))
+        return complaint in health_of(sick)
+
+    wait_for(complains, "the holder to say what is wrong")
+    spoiled = list(filter(os.path.lexists, spoiled))
     wait_for(lambda: copies_on(cluster, sick) == 0, "its copies to be made elsewhere")
     assert fault == "removed" or all(os.path.lexists(pack) for pack in spoiled)
     for holder in others:
