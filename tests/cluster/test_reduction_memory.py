@@ -9,7 +9,8 @@ import pytest
 
 import dlvr
 
-ROOM_MB = 110  # For one block of 66 MiB and whatever else the process takes meanwhile, but not for two.
+ROOM_MB = 80
+NO_REGIONS = "--set", "region_copies=0,0,0"  # With them, an idle holder too may take as much as a block.
 WHOLE_BLOCKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block of each field is read whole")
 
 
@@ -19,7 +20,7 @@ def peak_mb(holder):
 
 @pytest.mark.parametrize(("fields", "blocks"), [("a", 2), pytest.param("abc", 1, marks=WHOLE_BLOCKS)])
 def test_blocks_of_256_stay_within_the_room(start_cluster, fields, blocks):
-    cluster = start_cluster("--set", f"holder.drawing_mb={ROOM_MB}", holders=3)
+    cluster = start_cluster(*NO_REGIONS, "--set", f"holder.drawing_mb={ROOM_MB}", holders=3)
     client, holder = dlvr.Client.local(cluster.dir), cluster.holders[0]
     for name in fields:
         client.upload(name, np.random.default_rng(0).random((256, 256, 256 * blocks), "f4"), block=256)
