@@ -44,7 +44,7 @@ def field(message: bytes, number: int) -> bytes:
     return b""
 
 
-def connect(to: Node, keys_of: Node | None, version: str = "dlvr/4") -> ssl.SSLSocket:
+def connect(to: Node, keys_of: Node | None, version: str = "dlvr/5") -> ssl.SSLSocket:
     context = ssl.create_default_context(cafile=Path(to.config["keys_dir"]) / "cluster-ca.pem")
     context.check_hostname = False
     context.set_alpn_protocols([version])
