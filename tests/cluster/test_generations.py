@@ -40,6 +40,10 @@ def await_memory(cluster: Cluster) -> None:
         wait_for(lambda before=before: memory_of(cluster) != before, "the gateway's next note")
 
 
+def remark_of(cluster: Cluster) -> str:
+    return cluster.call("GET", "/v1/status").json().get("recovering_remark", "")
+
+
 def assert_awaits_the_first_three(cluster: Cluster, saved: Noise, other: Noise) -> None:
     assert cluster.run("recover", check=False).returncode == 3
     assert status_of(cluster)["awaited_holders"] == ["h0", "h1", "h2"]
@@ -213,3 +217,46 @@ def test_a_retirement_outlasts_a_restore(start_cluster: StartCluster) -> None:
     cluster.wait_until_serving()
     await_recovery(cluster)
     assert len(records(cluster.catalog[0], "dlvr/1/live/directory/gateway/")) == 1
+
+
+def test_one_group_does_not_settle_what_was_deleted(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=9)
+    noise, unaware = Noise(cluster, side=1).put_all(), cluster.holders[::3]
+    cluster.back_up(tmp_path / "backup")
+    for holder in unaware:
+        holder.kill()
+    assert cluster.call("DELETE", "/v1/datasets/noise").status == 200
+    for node in cluster.nodes:
+        node.kill()
+    cluster.restore(tmp_path / "backup")
+    for node in cluster.catalog + cluster.gateways + unaware:
+        node.restart()
+    wait_for(lambda: remark_of(cluster).startswith("waiting for holders"), "those three to be listed")
+    for answer in noise.get(0), cluster.call("GET", "/v1/datasets"):
+        assert answer.status == 409 and answer.json()["reason"] == "not_recovered"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="new holders count as wiped ones")
+def test_new_holders_do_not_prolong_a_cold_start(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=8)
+    old, new, others = cluster.holders[:6], cluster.holders[6:], cluster.catalog + cluster.gateways
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.wipe()
+    for node in others + old:
+        node.restart()
+    cluster.wait_until_serving()
+    await_recovery(cluster)
+    noise = Noise(cluster, side=2)
+    assert noise.put(0) == 200
+    for node in cluster.nodes:
+        node.kill()
+    for node in others + new:
+        node.restart()
+    cluster.wait_until_serving()
+    for holder in old[:2] + old[3:]:
+        holder.restart()
+    cluster.wait_until_serving()
+    if noise.put(1) != 200:
+        pytest.fail("it is still recovering")

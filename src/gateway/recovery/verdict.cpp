@@ -59,10 +59,10 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
   const bool shows_no_loss = would_show_any_block || (has_majority && !could_have_all_copies(holders, may_hide_a_loss));
   const bool has_all = !holders.empty() && std::ranges::none_of(holders, is_needed) && verdict.need_accepting.empty();
   verdict.is_over = has_all || (!is_lost && !has_doubt && shows_no_loss);
-  // Every holder that is up is told of a new dataset.
-  verdict.knows_names =
-      would_show_any_block || has_majority || (!holders.empty() && std::ranges::none_of(holders, may_yet_tell));
-  verdict.knows_deletions = verdict.knows_names || (answered > 0 && answered == against);
+  const bool has_heard_enough = has_majority || (!holders.empty() && std::ranges::none_of(holders, may_yet_tell));
+  // Every holder that is up is told of a new dataset. A deletion needs only most of them, in whatever groups.
+  verdict.knows_names = has_heard_enough || would_show_any_block;
+  verdict.knows_deletions = has_heard_enough || (answered > 0 && answered == against);
   return verdict;
 }
 
