@@ -62,6 +62,7 @@ def test_a_holder_whose_disk_fails_is_repaired_around(start_cluster: StartCluste
 
     wait_for(complains, "the holder to say what is wrong")
     spoiled = list(filter(os.path.lexists, spoiled))
+    assert spoiled or fault == "removed"
     wait_for(lambda: copies_on(cluster, sick) == 0, "its copies to be made elsewhere")
     assert fault == "removed" or all(os.path.lexists(pack) for pack in spoiled)
     for holder in others:

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 import dlvr
-from harness import Cluster, StartCluster, http_call, manifest_of, wait_for
+from harness import Answer, Cluster, StartCluster, http_call, manifest_of, wait_for
 from recording import User
 from test_sessions import holds_on_every_gateway
 from uploads import Noise, in_parallel, meanwhile, move_copies_off, status_of
@@ -38,6 +38,10 @@ def new_token(cluster: Cluster, user: str) -> str:
     token = cluster.run("token create", user).stdout.strip()
     wait_for(lambda: cluster.call("GET", "/v1/datasets", gateway=1, token=token).status == 200, "the token")
     return token
+
+
+def is_unknown(answer: Answer) -> bool:
+    return (answer.status, answer.json()["reason"]) == (503, "from_memory")
 
 
 def delete(cluster: Cluster, noise: Noise) -> int:
@@ -85,8 +89,8 @@ def test_a_gateway_without_the_catalog_hears_of_recalls_and_serves_the_rest(star
     cluster.catalog[0].pause()
 
     assert delete(cluster, doomed) < 300
-    assert doomed.frame(gateway=1).json()["reason"] == "from_memory"
-    assert doomed.get(0, gateway=1).json()["reason"] == "from_memory"
+    assert is_unknown(doomed.frame(gateway=1))
+    assert is_unknown(doomed.get(0, gateway=1))
     cluster.run("token revoke", "ada")
     assert cluster.call("GET", "/v1/datasets", gateway=1, token=ada).status == 401
     assert [entry["name"] for entry in cluster.call("GET", "/v1/datasets", gateway=1, token=bob).json()] == ["kept"]
@@ -116,7 +120,7 @@ def test_requests_that_await_a_gateway_meet_what_it_has_missed(
         user.close()
     assert not any(exchange.frames for exchange in exchanges)
     assert [e.ending.fields["reason"] for e in exchanges if e.ending] == ["from_memory", "bad_token"]
-    assert doomed.frame(gateway=1).json()["reason"] == "from_memory"
+    assert is_unknown(doomed.frame(gateway=1))
     assert cluster.call("GET", "/v1/user", gateway=1, token=token).status == 401
     assert kept.draws_whole(gateway=1)
 

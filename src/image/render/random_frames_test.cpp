@@ -293,7 +293,8 @@ void check_random_frames(const Kind& kind) {
     for (int frame = 0; frame < 8; ++frame) {
       View view = random.view(geometry, values);
       if (kind.far_eye) view.camera = random.from_afar(view.camera, geometry);
-      if (view.camera.position == view.camera.target || !can_aim(geometry, view)) continue;
+      const bool is_far = kind.far_eye || kind.far_origin;
+      if (is_far && (view.camera.position == view.camera.target || !can_aim(geometry, view))) continue;
       if (kind.fewer_rays) view = random.enlarged(view);
       if (kind.cut) view.cut = random.cut(geometry);
       if (kind.surfaces) view.show(random.surfaces(values));
