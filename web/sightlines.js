@@ -93,7 +93,8 @@ export function offerSightlines(model, gateways) {
       const name = expression() || dataset.field || dataset.name;
       const bytes = Uint8Array.from(atob(parts[0].values), (letter) => letter.charCodeAt(0));
       const [values, [low, high]] = [new Float64Array(bytes.buffer), view.transfer.range];
-      draw(values, axisFor(values, low === -high), model.shades(view.transfer.colormap, SHADES), units);
+      const isCentred = low === -high && (!expression() || values.some((value) => value < 0));
+      draw(values, axisFor(values, isCentred), model.shades(view.transfer.colormap, SHADES), units);
       const facts = [
         `${title} of ${name}${units && ` (${units})`}${body.box ? " in the clip box" : ""}`,
         `timestep ${view.timestep}`,

@@ -102,7 +102,7 @@ class Client(Reductions):
         The limit begins once the link has been measured, which the first frame needs.
         """
         complete = json.loads(to_json(complete_request(request, options)))
-        check_if_recoloured(self._gateways, request, complete)
+        conclude_check = check_if_recoloured(self._gateways, request, complete)
         if self._gauge.dialling_s() <= _MOST_DIALLING_SHARE * complete["limit_ms"] / 1000:
             self._gateways.close(_BRIEF_IDLE_S)
         lost_s, backoff = self._gauge.prepare(complete), backoff_for(request, options)
@@ -116,6 +116,7 @@ class Client(Reductions):
             if isinstance(error, Late):
                 self._gateways.close()  # Its connection may have died in silence, and the idle ones with it.
             raise
+        conclude_check()
         return vetted(frame, request)
 
     def stream(self) -> Stream:

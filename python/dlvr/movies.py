@@ -62,6 +62,8 @@ def _first_look(client: Client, given: Json, keyframes: list[Json | Frame]) -> J
     """The gateway's choices suit the first keyframe's view, and all the timesteps that the movie passes."""
     if isinstance(keyframes[0], Frame) or saved_manifest(keyframes[0]):
         return client.resolve(given)
+    if "changes" in given:  # The keyframe's own would take their place.
+        given = client.resolve(given)
     given = complete_request({"request": given}, keyframes[0])
     look = client.resolve(given)
     manifests = (saved_manifest(keyframe) or {"request": keyframe} for keyframe in keyframes)

@@ -2,7 +2,12 @@
 
 from __future__ import annotations
 
-from .errors import Refused
+import threading
+import time
+import warnings
+from collections.abc import Callable
+
+from .errors import DlvrError, OtherDataWarning, Refused
 from .frame import Frame, Json, colour_dataset, saved_manifest, warn_of_other_data
 from .gateways import Gateways
 
@@ -45,18 +50,33 @@ def _kept_cut(old: Json, new: Json) -> Json:
     return old if new.keys() - {"centre"} <= old.keys() else {}
 
 
-def check_if_recoloured(gateways: Gateways, asked: str | Json | Frame, complete: Json) -> None:
+def check_if_recoloured(gateways: Gateways, asked: str | Json | Frame, complete: Json) -> Callable[[], None]:
     """A frame has one identity for its two fields, so one with other colours cannot show if a saved frame's data is
-    unchanged. The gateway can, unless the saved frame's colours have gone."""
+    unchanged. The gateway can, unless the saved frame's colours have gone.
+
+    It is asked beside the frame. Call the result once that has come: it warns, within the frame's limit.
+    """
     saved = saved_manifest(asked)
     if not saved or "data" not in saved or colour_dataset(saved["request"]) == colour_dataset(complete):
-        return
+        return lambda: None
     if any(complete.get(key) != saved["request"][key] for key in ("dataset", "timestep")):
-        return
-    try:
-        answer = gateways.call("POST", "/v1/resolve", saved["request"], limit_s=complete["limit_ms"] / 1000)
-    except Refused as refusal:
-        if refusal.status not in (400, 404, 409):
-            raise
-    else:
-        warn_of_other_data(answer, asked, stacklevel=4)
+        return lambda: None
+    request, limit_s = saved["request"], complete["limit_ms"] / 1000
+    due, answers = time.monotonic() + limit_s, list[Json]()
+
+    def ask() -> None:
+        try:
+            answers.append(gateways.call("POST", "/v1/resolve", request, limit_s=limit_s))
+        except DlvrError as error:
+            if isinstance(error, Refused) and error.status in (400, 404, 409):
+                answers.append({})
+
+    def conclude() -> None:
+        asking.join(due - time.monotonic())
+        if answers:
+            return warn_of_other_data(answers[0], asked, stacklevel=4)
+        warnings.warn("no gateway has said whether the saved frame's data is unchanged", OtherDataWarning, stacklevel=3)
+
+    asking = threading.Thread(target=ask, daemon=True)
+    asking.start()
+    return conclude

@@ -10,7 +10,7 @@ import selectors
 import ssl
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -75,9 +75,9 @@ class Stream(ForkSafe):
         The iterator raises Refused or Late, and just stops once a newer request has been sent.
         """
         complete, backoff = json.loads(to_json(complete_request(request, options))), backoff_for(request, options)
-        check_if_recoloured(self._gateways, request, complete)
+        conclude_check = check_if_recoloured(self._gateways, request, complete)
         with self._lock:
-            return self._frames_of(self._send(complete), request, complete, backoff)
+            return self._frames_of(self._send(complete), request, complete, backoff, conclude_check)
 
     def close(self) -> None:
         with self._lock:
@@ -102,10 +102,19 @@ class Stream(ForkSafe):
         self._replace_race(race)
         return race.start()
 
-    def _frames_of(self, race: Race, asked: str | Json | Frame, complete: Json, backoff: Backoff) -> Iterator[Frame]:
+    def _frames_of(
+        self,
+        race: Race,
+        asked: str | Json | Frame,
+        complete: Json,
+        backoff: Backoff,
+        conclude_check: Callable[[], None],
+    ) -> Iterator[Frame]:
         while True:
             try:
                 for frame in race.frames():
+                    if frame.final:
+                        conclude_check()
                     if race is not self._race:
                         return
                     yield vetted(frame, asked)

@@ -118,6 +118,17 @@ def test_frames_and_slices_take_a_preset(cluster, client, read, tmp_path):
     assert client.slice("nova").figure(colormap=style["colormap"]).axes[0].images[0].cmap(0) == (1, 0, 0, 1)
 
 
+def test_a_first_keyframe_keeps_the_movies_changes_to_a_saved_frame(client):
+    saved = client.render("nova", width=8, full_detail=True)
+    zooms = {0: {"camera": {"zoom": 1}}, 1: {"camera": {"zoom": 2}}}
+    frames = dlvr.keyframed(client, saved, zooms, transfer={"colormap": "viridis"}, camera={"elevation_deg": 70})
+    looks = [frame.shorthand["camera"] | frame.shorthand["transfer"] for frame in frames]
+    assert [(look["zoom"], look["elevation_deg"], look["colormap"]) for look in looks] == [
+        (1, 70, "viridis"),
+        (2, 70, "viridis"),
+    ]
+
+
 def test_a_movie_passes_through_its_keyframes(client):
     keyframes = {
         0: {"camera": {"azimuth_deg": 0, "elevation_deg": 10}, "transfer": {"scale": "log", "range": [0.01, 10]}},

@@ -106,3 +106,27 @@ def test_a_movies_look_suits_what_it_shows(client):
     assert all(shown[part] == alone[part] for part in ("camera", "transfer", "cut"))
     shown = first_of({0: {}, 2: {"timestep": 1}})
     assert shown["timestep"] == 0 and shown["transfer"]["range"][1] > 50
+
+
+@pytest.mark.parametrize(
+    ("saved", "option", "drawn"),
+    [
+        ({"range": [0, 9]}, "--colour-scale=log", {"scale": "log"}),
+        ({"scale": "log"}, "--colour-range=0,9", {"range": [0, 9]}),
+        ({"scale": "linear", "points": [[0, 1, 0, 0], [9, 0, 0, 1]]}, "--colour-map=plasma", {"colormap": "plasma"}),
+    ],
+)
+def test_an_option_wins_over_saved_colours_that_clash_with_it(cluster, client, tmp_path, saved, option, drawn):
+    client.render("rho", colour_by={"dataset": "speed"} | saved, **SMALL).save(tmp_path / "saved.png")
+    cluster.run("render", tmp_path / "saved.png", "--colour-by", "speed", option, "-o", tmp_path / "new.png")
+    assert drawn.items() <= dlvr.Frame((tmp_path / "new.png").read_bytes()).shorthand["colour_by"].items()
+
+
+def test_recolouring_is_late_rather_than_wait_for_a_stalled_gateway(cluster, client):
+    saved = client.render("rho", **SMALL)
+    cluster.gateways[0].pause()
+    try:
+        with pytest.raises(dlvr.Late):
+            client.render(saved, colour_by="speed", limit_ms=1000)
+    finally:
+        cluster.gateways[0].resume()

@@ -183,6 +183,16 @@ def test_a_projection_keeps_zero_in_the_middle_and_answers_a_tap(browser, cluste
     assert float(browser["sighted-value"].text.split()[0]) == pytest.approx(1, abs=0.1)
 
 
+def test_a_positive_expression_is_not_centred_beside_a_signed_field(browser, cluster):
+    load(cluster, "wind", 4 * RAMP - 1)
+    assert opened(browser, cluster, "wind")["transfer"]["colormap"] == "coolwarm"
+    browser["expression"].send_keys("wind * wind")
+    browser["sight"].click()
+    wait_for(browser["sighted-figure"].is_displayed, "the projection")
+    ticks = browser.run("return [...arguments[0].children].map((tick) => tick.textContent)", browser["sighted-ticks"])
+    assert ticks and all(tick[0].isdigit() for tick in ticks)
+
+
 def test_the_fullest_footer_is_whole(browser, cluster):
     opened(browser, cluster)
     cut_off = """

@@ -59,6 +59,15 @@ std::string colours_of(const Json& request) {
   return colours.is_string() ? colours.get<std::string>() : colours.is_object() ? colours.value("dataset", "") : "";
 }
 
+// Points go with no style, and a log scale with no range that reaches zero. The option wins.
+void drop_clashing_colours(Json& kept, const Json& named) {
+  if (kept.contains("points") && (named.contains("colormap") || named.contains("range"))) kept.erase("points");
+  const Json scale = named.value("scale", kept.value("scale", Json())),
+             range = named.value("range", kept.value("range", Json()));
+  if (scale == "log" && range.is_array() && !range.empty() && range[0] <= 0)
+    kept.erase(named.contains("scale") ? "range" : "scale");
+}
+
 Json build_request(const RenderOptions& options, FrameRequest& saved) {
   Json request = read_request(options.input, saved), changes = changes_of(options);
   if (!JsonField(request).find("dataset") && !changes.contains("dataset")) {
@@ -74,6 +83,8 @@ Json build_request(const RenderOptions& options, FrameRequest& saved) {
   // Another field needs a range of its own.
   if (changes.contains("/colour_by/dataset"_json_pointer) && colours_of(changes) != colours_of(request))
     request.erase("colour_by");
+  if (changes.value("colour_by", Json()).is_object() && request.value("colour_by", Json()).is_object())
+    drop_clashing_colours(request["colour_by"], changes["colour_by"]);
   const Json fill = changes.value("fill", Json());
   changes.erase("fill");
   request.merge_patch(changes);
