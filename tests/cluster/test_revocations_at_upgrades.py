@@ -58,6 +58,8 @@ def test_the_admin_token_recovers_a_lost_catalog_from_the_last_holder(start_clus
         node.restart()
     cluster.wait_until_serving()
     assert cluster.call("POST", "/v1/recovery").status < 300
+    assert noise.get(0).status != 200, "the other two may know of its deletion"
+    assert cluster.call("POST", "/v1/recovery/write-offs", {"holders": ["h1", "h2"]}).status == 200
     wait_for(lambda: noise.get(0).body == voxels, "the block")
 
 

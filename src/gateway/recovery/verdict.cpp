@@ -62,7 +62,8 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
   const bool has_heard_enough = has_majority || (!holders.empty() && std::ranges::none_of(holders, may_yet_tell));
   // Every holder that is up is told of a new dataset. A deletion needs only most of them, in whatever groups.
   verdict.knows_names = has_heard_enough || would_show_any_block;
-  verdict.knows_deletions = has_heard_enough || (answered > 0 && answered == against);
+  const bool awaits_nobody = would_show_any_block && verdict.awaited.empty() && verdict.to_list.empty();
+  verdict.knows_deletions = has_heard_enough || awaits_nobody || (answered > 0 && answered == against);
   return verdict;
 }
 
