@@ -113,7 +113,7 @@ def test_a_dead_director_is_replaced_though_the_watch_missed_its_end(cluster: Cl
     cluster.wait_until_serving()
     wait_for(lambda: status_of(cluster, gateway=1)["repair"]["current"], "the director's last write")
     cluster.gateways[0].kill()
-    assert status_of(cluster, gateway=1)["catalog_up"]
+    wait_for(lambda: status_of(cluster, gateway=1)["catalog_up"], "any write that was on its way")
     watches, leader.skips = leader.paths.count("/v3/watch"), True
     wait_for(lambda: leader.paths.count("/v3/watch") > watches, "a new watch")
     leader.skips = False

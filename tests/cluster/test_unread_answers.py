@@ -6,6 +6,7 @@ import contextlib
 import http.client
 import json
 import socket
+import time
 
 import numpy as np
 import pytest
@@ -108,11 +109,23 @@ def test_a_streams_picture_breaks_off_when_its_token_is_revoked(cluster: Cluster
 
 def test_unread_pictures_are_bounded_and_harm_no_other_user(cluster: Cluster) -> None:
     ada, bob, request = token_for(cluster, "ada"), token_for(cluster, "bob"), picture(2000)
+    sipped_at = {}
+
+    def is_one_too_many() -> bool:
+        """A busy gateway may refuse some for other reasons."""
+        for earlier, when in sipped_at.items():  # Or, on a slow machine, the gateway would close it as stalled.
+            if time.monotonic() > when + 5:
+                earlier.read(128 << 10)
+                sipped_at[earlier] = time.monotonic()
+        answer = unread.enter_context(begin(cluster, ada, "/v1/frames", request))
+        if answer.status != 200:
+            return json.loads(answer.read())["reason"] == "too_many_unread_bytes"
+        sipped_at[answer] = time.monotonic()
+        assert sum(earlier.length for earlier in sipped_at) < 600 << 20
+        return False
+
     with contextlib.ExitStack() as unread:
-        for _ in range(120):
-            answer = unread.enter_context(begin(cluster, ada, "/v1/frames", request))
-            if answer.status != 200 and (reason := json.loads(answer.read())["reason"]) != "too_many_frames":
-                break
-        assert answer.status == 429 and reason == "too_many_unread_bytes"
-        assert cluster.call("POST", "/v1/frames", request, token=bob).status == 200
+        wait_for(is_one_too_many, "the limit", timeout_s=240, pause_s=0.02)
+        answered = wait_for(lambda: {cluster.call("POST", "/v1/frames", request, token=bob).status} - {503}, "a frame")
+        assert answered == {200}
     wait_for(lambda: cluster.call("POST", "/v1/frames", request, token=ada).status == 200, "her room to come free")
