@@ -137,7 +137,8 @@ def test_an_owner_can_take_the_word_back(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     Noise(cluster, side=2).put_all()
     declare(cluster, cluster.holders)
-    assert "8 are on part-time holders only: add a steady holder" in cluster.run("status").stdout
+    advice = "8 are on part-time holders only: add a steady holder"
+    wait_for(lambda: advice in cluster.run("status").stdout, "the director's report from after their restarts")
     declare(cluster, cluster.holders[:1], part_time=False)
     assert settled(cluster)["blocks_without_steady_copy"] == 0
 
