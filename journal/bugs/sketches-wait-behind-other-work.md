@@ -37,3 +37,12 @@ Each row is one run of the same seed, on six cores of a machine whose load avera
 Gateways also admit sketches at the same moment, unseen by each other. `KnownIssues.ASketchThatSlowsDownAfterAdmissionLeavesHolesWithNoFault` shows the kind.
 
 **Tests.** `WholeSketch`, `FirstForecasts`. The case of a stalled group, once an expected failure, passes as `Endings.AStalledGroupLeavesNoHolesInAFrameOfAFewRoundTrips`.
+
+**Cost on real processes.** The main job, 600 slowed holders on a 32-core machine without AVX-512, in turn with 0.4.0 on three seeds. The build, `5670ea1f`, also had the other fixes of pixels and events.
+No run had a violation or a refusal. The host was shared, and the two largest differences go with the longer waits for its processors, so these runs show neither a gain nor a cost.
+
+| seed | worst 5%, dB: 0.4.0 | fixed | first picture, ms: 0.4.0 | fixed | seconds waited for processors: 0.4.0 | fixed |
+|---|---|---|---|---|---|---|
+| 48817 | 37.6 | 43.0 | 264 | 205 | 20 | 8 |
+| 48818 | 43.4 | 37.1 | 242 | 252 | 8 | 76 |
+| 48819 | 34.8 | 34.5 | 260 | 245 | 49 | 15 |
