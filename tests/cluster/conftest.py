@@ -106,11 +106,20 @@ def _keep_files_only_of_failed_tests(request: pytest.FixtureRequest, tmp_path: P
         tmp_path.mkdir(exist_ok=True)  # Or a later test would get the same path.
 
 
-def pytest_configure() -> None:
+def _keep_to_own_cores(worker: int, workers: int) -> None:
+    """Holders draw only on idle cores, so another test's burst would starve them, and get their frames refused."""
+    cores = sorted(os.sched_getaffinity(0))
+    each = max(len(cores) // workers, 1)
+    os.sched_setaffinity(0, {cores[(worker * each + n) % len(cores)] for n in range(each)})
+
+
+def pytest_configure(config: pytest.Config) -> None:
     """Linux shares cores out among sessions first, and each node has its own. So must each worker, or the clients
     that time answers would together get no more than one node."""
-    if "PYTEST_XDIST_WORKER" in os.environ:
+    if worker := os.environ.get("PYTEST_XDIST_WORKER"):
         os.setsid()
+        if config.option.markexpr == "timed":
+            _keep_to_own_cores(int(worker.removeprefix("gw")), int(os.environ["PYTEST_XDIST_WORKER_COUNT"]))
 
 
 @pytest.hookimpl(tryfirst=True)
