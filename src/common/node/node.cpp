@@ -63,8 +63,6 @@ void add_fleet_metrics(Metrics& metrics, const Fleet& fleet) {
   }
   metrics.gauge("dlvr_holders_calling", "Live holders that this gateway cannot dial.",
                 count([](const FleetMember* member) { return member->liveness == live && !member->is_dialable; }));
-  metrics.gauge("dlvr_holders_ready", "Live holders whose speed is known.",
-                count([](const FleetMember* member) { return member->liveness == live && member->load.speed() > 0; }));
 }
 
 }  // namespace

@@ -493,7 +493,7 @@ std::vector<std::string> DataService::gateways() const {
 Async<ClusterStatus> DataService::status() {
   ClusterStatus status = co_await cluster_status(parts_->context);
   parts_->regions.report(status);
-  parts_->recovery.add_to(status);
+  co_await parts_->recovery.add_to(status);
   co_return status;
 }
 

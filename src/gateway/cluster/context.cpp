@@ -30,6 +30,12 @@ Context::Context(Node& node, asio::thread_pool& prompt_workers, asio::thread_poo
       notes(
           node, catalog, roster, [this] { return directs(); },
           [this] { return has_reminded_catalog && catalog.is_up() && !catalog.directory().recovering; }) {
+  node.metrics().gauge("dlvr_holders_ready", "Live holders whose speed is known, and that await no notes.", [this] {
+    return std::ranges::count_if(roster.members(), [this](const auto& entry) {
+      const auto& [id, member] = entry;
+      return member.is_live() && member.link->load.speed() > 0 && !notes.is_filling_in(id);
+    });
+  });
   spawn(node.loop(), scrub_catalog(catalog, members, [this] { return directs(); }));
   spawn(node.loop(), keep_ready_marks(catalog, [this] { return directs(); }));
 }

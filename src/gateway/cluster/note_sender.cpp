@@ -70,7 +70,11 @@ wire::DatasetNote note_of(const DatasetEntry& dataset) {
 NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge,
                        std::function<bool()> is_sound)
     : node_(node), catalog_(catalog), roster_(roster), is_sound_(std::move(is_sound)) {
-  node.fleet().on_connect([this](const FleetMember& member) { noted_.erase(member.id); });
+  node.fleet().on_connect([this](const FleetMember& member) {
+    noted_.erase(member.id);
+    filling_in_.insert(member.id);
+    spawn(node_.loop(), fill_in(member.id, member.connection));
+  });
   catalog.on_edition([this] { follow_directory(); });
   spawn(node.loop(), run(std::move(is_in_charge)));
 }
@@ -260,6 +264,30 @@ Async<> NoteSender::update(HolderId holder) {
   }
   updating_.erase(holder);
   updated_.notify_all();
+}
+
+// After a failure it is left to run().
+Async<> NoteSender::fill_in(HolderId holder, ConnectionPtr connection) {
+  const std::function send = [&] { return send_missing(holder); };
+  try {
+    while (connection->is_open() && (!noted_.contains(holder) || noted_.at(holder).has_gaps)) {
+      if (roster_.find(holder)->has_failed() || (noted_.contains(holder) && !is_sound_())) {
+        co_await sleep_for(kLookAgain);
+      } else {
+        co_await sending_.run_or_join(holder, send);
+      }
+    }
+  } catch (const Fault& fault) {
+    spdlog::debug("filling in a holder's notes: {}", fault.what());
+  }
+  filling_in_.erase(filling_in_.find(holder));
+  updated_.notify_all();
+}
+
+Async<> NoteSender::await_filled_in(Time deadline) {
+  const auto is_awaited = [this](HolderId holder) { return is_sound_() && roster_.find(holder)->is_live(); };
+  while (Clock::now() < deadline && std::ranges::any_of(filling_in_, is_awaited))
+    co_await updated_.wait(Clock::now() + kLookAgain);
 }
 
 Async<> NoteSender::run(std::function<bool()> is_in_charge) {

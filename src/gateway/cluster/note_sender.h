@@ -60,6 +60,9 @@ class NoteSender {
   Async<bool> spread(bool is_needed = false);
   // Those that lack nothing of this edition of the directory.
   std::set<HolderId> holders_with(Revision edition) const;
+  // A folder with gaps is no witness after a loss. Every gateway closes them as soon as the catalog is sound.
+  bool is_filling_in(HolderId holder) const { return filling_in_.contains(holder) && is_sound_(); }
+  Async<> await_filled_in(Time deadline);  // The live holders.
   // Takes out of `deleted` the datasets that this holder knows to have outlived their deletions.
   Async<> spare_outliving(HolderId holder, std::set<DatasetId>& deleted);
 
@@ -78,6 +81,7 @@ class NoteSender {
   Async<> send_missing(HolderId holder);
   void start_updates();
   Async<> update(HolderId holder);
+  Async<> fill_in(HolderId holder, ConnectionPtr connection);
   Async<> run(std::function<bool()> is_in_charge);
 
   Node& node_;
@@ -92,6 +96,7 @@ class NoteSender {
   uint64_t holders_digest_ = 0;
   SingleFlight<HolderId> sending_;
   std::set<HolderId> updating_;
+  std::multiset<HolderId> filling_in_;  // Once for each connection on which it may have gaps.
   Signal updated_;
 };
 

@@ -17,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kJoinsEndAfter = 4s;  // For holders that a catalog has forgotten: see holder/store/joiner.h.
-constexpr Duration kTurn = 50ms, kRetryPause = 5s;
+constexpr Duration kTurn = 50ms, kRetryPause = 5s, kFillingPatience = 3s;
 constexpr Duration kReadPatience = 10s, kWritePatience = 15s;  // Loaders wait 30 s for a gateway's answer.
 
 Fault still_recovering(std::string_view consequence, std::string_view remark) {
@@ -52,6 +52,7 @@ Recovery::Recovery(Context& context, Revocations& revocations)
     if (std::exchange(holders_, holders) != holders) holders_changed_ = Clock::now();
     if (noticed_.has_value() == context_.catalog.directory().recovering.has_value()) return;
     noticed_ = noticed_ ? std::nullopt : std::optional(Clock::now());
+    if (!noticed_) filled_in_by_ = Clock::now() + kFillingPatience;
     spdlog::info("the catalog {}", noticed_ ? "is recovering" : "has recovered");
   });
   context.node.metrics().gauge("dlvr_recovering", "Whether the catalog may lack saved data.",
@@ -76,9 +77,10 @@ std::string Recovery::remark() const {
   return verdict().remark() + (trouble_.empty() ? "" : " (the last try failed: " + trouble_ + ")");
 }
 
-void Recovery::add_to(ClusterStatus& status) const {
+Async<> Recovery::add_to(ClusterStatus& status) const {
+  co_await context_.notes.await_filled_in(filled_in_by_);
   status.recovering = context_.catalog.directory().recovering.has_value();
-  if (!status.recovering) return;
+  if (!status.recovering) co_return;
   status.recovering_remark = remark();
   status.awaited_holders = verdict().awaited;
 }
@@ -171,6 +173,7 @@ Async<> Recovery::make_passes(std::optional<Permit> asked) {
   try {
     for (bool is_done = false; !is_done;) is_done = co_await make_pass(asked);
     if (asked) co_await report_kept(context_.catalog, progress_);
+    if (asked) co_await context_.notes.await_filled_in(filled_in_by_);
     trouble_.clear();
   } catch (const Fault& fault) {
     trouble_ = fault.what();

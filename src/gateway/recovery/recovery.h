@@ -21,7 +21,8 @@ class Recovery {
   // Asks for a pass on the operator's behalf. That also gives up disputed blocks, and gives names back.
   void start(Permit permit);
   const RecoveryReport& report() const { return asked_ ? progress_ : report_; }
-  void add_to(ClusterStatus& status) const;
+  // Neither this nor a report tells of the end before emptied holders have their notes, unless they are slow.
+  Async<> add_to(ClusterStatus& status) const;
 
   // For a caller that would otherwise deny something. It waits only in the state's first seconds.
   Async<> await_first_pass();
@@ -58,6 +59,7 @@ class Recovery {
   std::optional<Permit> asked_;
   std::string trouble_;          // Why the last pass failed.
   std::optional<Time> noticed_;  // When this gateway first saw the state.
+  Time filled_in_by_;            // A while after it saw the state end.
   size_t holders_ = 0;
   Time holders_changed_ = Clock::now();
 };

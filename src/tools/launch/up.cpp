@@ -270,7 +270,8 @@ class Launch {
       most_ready = std::max(most_ready, ready);
       const std::string state = fmt::format("{} sees {} of {} holders. {}", gateway.name, ready, holders, problem);
       const Duration stalled = Clock::now() - progressed;
-      if (problem.empty() && sees_all(gateway, ready) && (!is_recovering || stalled > kChecksHoldersWithin)) return;
+      const bool has_checked = !is_recovering || (!first_start_ && stalled > kChecksHoldersWithin);
+      if (problem.empty() && sees_all(gateway, ready) && has_checked) return;
       // In a cluster that has served before, some holders may be unfit to serve.
       if (!first_start_ && problem.empty() && ready > 0 && stalled > kStopExpectingNodesAfter)
         return fmt::print(stderr, "dlvr: {}\n", state);
