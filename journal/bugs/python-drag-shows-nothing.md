@@ -6,6 +6,6 @@
 
 **Cause.** A `Stream` drops every frame but those of its last request.
 
-**Still open.** It should pass such frames on, marked as outdated. That changes what its iterators give, and is untried.
+**Fix.** An iterator that is waiting for its first picture when its request is replaced goes on waiting, until that view or a newer one is answered. It gives the picture, marked `is_outdated`, only if no newer one has come. Handing such pictures to the newest iterator was rejected: programs take all of its frames to be of their own request.
 
-**Test.** `test_a_distant_drag_shows_pictures`, an expected failure.
+**Test.** `test_a_distant_drag_shows_pictures`.

@@ -67,6 +67,7 @@ class Frame:
     def __init__(self, png: bytes) -> None:
         self.png = png
         self.manifest = _manifest_of(png)
+        self.is_outdated = False  # Its stream had sent a newer request when it came.
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Frame:

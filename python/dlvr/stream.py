@@ -57,7 +57,7 @@ class _Line:
 
 
 class Stream(ForkSafe):
-    """One user's sequence of views. Each request cancels the one before it, whose frames are never shown again."""
+    """One user's sequence of views. Each request cancels the one before it, and no frame follows a newer view's."""
 
     def __init__(self, gateways: Gateways) -> None:
         self._gateways = gateways
@@ -66,22 +66,26 @@ class Stream(ForkSafe):
 
     def _start_afresh(self) -> None:
         self._lines: dict[str, _Line] = {}
-        self._lock = threading.Lock()
+        self._lock = threading.Condition()
         self._race: Race | None = None
+        self._answered = 0  # The last seq that has had a frame or an ending.
+        self._last_frame: Frame | None = None
 
     def render(self, request: str | Json | Frame, /, **options: Any) -> Iterator[Frame]:
         """Sends a request now, as Client.render does, and gives its previews and then its final frame.
 
-        The iterator raises Refused or Late, and just stops once a newer request has been sent.
+        The iterator raises Refused or Late, and just stops once a newer request has been sent. So that a drag shows
+        pictures, one that is then waiting for its first may still give that, with `is_outdated`.
         """
         complete, backoff = json.loads(to_json(complete_request(request, options))), backoff_for(request, options)
         conclude_check = check_if_recoloured(self._gateways, request, complete)
         with self._lock:
-            return self._frames_of(self._send(complete), request, complete, backoff, conclude_check)
+            return self._frames_of(self._send(complete), self._seq, request, complete, backoff, conclude_check)
 
     def close(self) -> None:
         with self._lock:
             self._replace_race(None)
+            self._note_answer(self._seq)
         for line in list(self._lines.values()):
             line.drop()
 
@@ -105,6 +109,7 @@ class Stream(ForkSafe):
     def _frames_of(
         self,
         race: Race,
+        seq: int,
         asked: str | Json | Frame,
         complete: Json,
         backoff: Backoff,
@@ -112,19 +117,38 @@ class Stream(ForkSafe):
     ) -> Iterator[Frame]:
         while True:
             try:
+                is_waiting = race is self._race
                 for frame in race.frames():
                     if frame.final:
                         conclude_check()
                     if race is not self._race:
-                        return
+                        break
+                    is_waiting = False
                     yield vetted(frame, asked)
+                if is_waiting and (outdated := self._await_outdated(seq, race.seconds_left())):
+                    yield vetted(outdated, asked)
                 return
             except Refused as refusal:
                 backoff.pause_after(refusal)
             with self._lock:
                 if race is not self._race:
                     return
-                race = self._send(complete, backoff.lost_s)
+                race, seq = self._send(complete, backoff.lost_s), self._seq
+
+    def _await_outdated(self, seq: int, timeout_s: float) -> Frame | None:
+        with self._lock:
+            self._lock.wait_for(lambda: self._answered >= seq, timeout_s)
+            if not (self._race and (frame := self._last_frame) and frame.manifest["seq"] == seq):
+                return None
+            frame.is_outdated = True
+            return frame
+
+    def _note_answer(self, seq: int, frame: Frame | None = None) -> None:
+        with self._lock:
+            if frame and seq >= self._answered:
+                self._last_frame = frame
+            self._answered = max(self._answered, seq)
+            self._lock.notify_all()
 
     def _ask(self, race: Race, url: str, request: Json) -> None:
         line = self._lines.setdefault(url, _Line())
@@ -210,9 +234,13 @@ class Stream(ForkSafe):
                     break
                 if kind == websocket.ABNF.OPCODE_BINARY:
                     frame = Frame(message)
+                    self._note_answer(frame.manifest["seq"], frame)
                     self._deliver(url, frame.manifest["seq"], frame)
-                elif kind == websocket.ABNF.OPCODE_TEXT and (notice := json.loads(message))["status"] == "refused":
-                    self._deliver(url, notice["seq"], Refused(notice))
+                elif kind == websocket.ABNF.OPCODE_TEXT:
+                    notice = json.loads(message)
+                    self._note_answer(notice.get("seq") or 0)
+                    if notice["status"] == "refused":
+                        self._deliver(url, notice["seq"], Refused(notice))
         with line.lock:
             if line.socket is socket:
                 self._break(url, line)
