@@ -6,6 +6,8 @@
 
 **Cause.** The limit begins only after up to four fillers have timed the link.
 
-**Still open.** Measuring should get a share of the limit, and state 5 Mbit/s if it is unfinished. That is untried.
+**Fix.** The limit begins with the call. A filler is begun only if it should end within a third of the limit, and what has been seen by then is stated, or else 5 Mbit/s. A suggested limit allows for the time that went.
 
-**Test.** `test_a_distant_clients_first_frame_keeps_its_limit`, an expected failure.
+**Cost.** A distant first frame has less time, and a smaller picture if its link is wider than it could show.
+
+**Test.** `test_measuring_a_distant_link_comes_off_the_limit_and_is_cut_short` and `test_a_suggested_limit_allows_for_measuring_the_link`.

@@ -99,7 +99,7 @@ class Client(Reductions):
         what is left out. With full_detail=True the limit is ten minutes unless it is given, and anything less than
         level 0 everywhere, with a ray for each pixel, raises NotFullDetail. every_ray=True insists on the rays alone.
         Raises Refused or Late, and warns if blocks are missing.
-        The limit begins once the link has been measured, which the first frame needs.
+        The first frame spends up to a third of its limit on measuring the link.
         """
         complete = json.loads(to_json(complete_request(request, options)))
         conclude_check = check_if_recoloured(self._gateways, request, complete)

@@ -17,6 +17,7 @@ _UNTIMED_BYTES = 16 << 10  # So much may come together with the header.
 _LONG_ENOUGH_S = 0.08
 _SLOW_START_ROUND_TRIPS = 4
 _DIALLING_ROUND_TRIPS = 2  # TCP's and TLS's.
+_SHARE_OF_LIMIT, _LEAST_S = 1 / 3, 0.1  # For measuring.
 
 
 def _rate_of(size: int, timing: Timing) -> float:
@@ -32,7 +33,6 @@ class LinkGauge:
         self._gateways = gateways
         self._link: tuple[float, float] | None = None  # Bytes a second, and the round trip.
         self._measured_bytes = 0  # A smaller body may fit into the burst that a shaper allows.
-        self._fetching_since = 0.0
 
     def headers(self) -> dict[str, str]:
         if not (link := self._link):
@@ -45,26 +45,27 @@ class LinkGauge:
         return _DIALLING_ROUND_TRIPS * link[1] if (link := self._link) else 0.0
 
     def prepare(self, request: Json) -> float:
-        """Measures the link unless it is known. Returns the seconds that were lost to silent gateways."""
+        """Measures the link unless it is known. Returns the seconds that this took."""
         if self._link:
             return 0.0
-        limit_s, lost_s, tried = request["limit_ms"] / 1000, 0.0, set[str]()
+        limit_s, began, tried = request["limit_ms"] / 1000, time.monotonic(), set[str]()
         patience_s = patience_for(limit_s) + self._gateways.distance_s
-        while lost_s <= limit_s / 2 and (untried := [url for url in self._gateways.urls if url not in tried]):
+        while (lost_s := time.monotonic() - began) <= limit_s / 2 and (
+            untried := [url for url in self._gateways.urls if url not in tried]
+        ):
             tried.add(url := untried[0])
             if len(untried) == 1:  # They may all be well, and far away.
                 patience_s = max(patience_s, min(limit_s * 0.75 - lost_s, LONGEST_ROUND_TRIP_S))
             if not self._gateways.have_answered:  # It may fail while it is timed, so it names the others meanwhile.
                 threading.Thread(target=self._gateways.is_silent, args=(url, patience_s), daemon=True).start()
             try:
-                self._measure(url, patience_s)
+                self._measure(url, patience_s, began + max(_SHARE_OF_LIMIT * limit_s, _LEAST_S))
                 break
             except Refused:  # The frame's own request will say why.
                 break
             except Unreachable:
                 self._gateways.demote(url)
-                lost_s += time.monotonic() - self._fetching_since
-        return lost_s
+        return time.monotonic() - began
 
     def note_frame(self, size: int, timing: Timing) -> None:
         if (link := self._link) and size >= _FILLER_BYTES[0]:
@@ -76,25 +77,33 @@ class LinkGauge:
         """After a refusal or a late frame, which a wrong figure may have caused."""
         self._link = None
 
-    def _measure(self, url: str, patience_s: float) -> None:
+    def _measure(self, url: str, patience_s: float, until: float) -> None:
+        """It begins no filler that would end after `until`, and the link is then at least as wide as it states."""
         rate, round_trip_s = _SLOWEST_BYTES_PER_S, math.inf
 
         def fetch(size: int) -> Timing:
             nonlocal round_trip_s
-            self._fetching_since = time.monotonic()
             timeout_s = patience_s + (0 if math.isinf(round_trip_s) else _SLOW_START_ROUND_TRIPS * round_trip_s)
             self._gateways.exchange(url, "GET", f"/v1/filler/{size}", timeout_s=timeout_s, timing=(timing := Timing()))
             round_trip_s = min(round_trip_s, timing.header_s)
             return timing
 
+        next_s = _SLOW_START_ROUND_TRIPS * fetch(0).header_s
         for size in _FILLER_BYTES:
-            timing = fetch(size)
+            if time.monotonic() + next_s > until:
+                break
+            timing, self._measured_bytes = fetch(size), size
+            next_s = round_trip_s + 3 * timing.body_s
             if not _has_timed_the_link(timing, round_trip_s):
                 rate = max(rate, _rate_of(size, timing))
                 continue
             # Either the smaller ones fitted into a shaper's burst, or this one met a pause of the machine.
-            if _rate_of(size, timing) < rate / 2 and size > _FILLER_BYTES[0]:
+            if (
+                _rate_of(size, timing) < rate / 2
+                and size > _FILLER_BYTES[0]
+                and time.monotonic() + timing.body_s <= until
+            ):
                 timing = fetch(size)
             rate = max(_SLOWEST_BYTES_PER_S, _rate_of(size, timing))
             break
-        self._link, self._measured_bytes = (rate, round_trip_s), size
+        self._link = rate, round_trip_s

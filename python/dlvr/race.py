@@ -99,7 +99,7 @@ class Race:
         check: Callable[[str, float], None] = lambda url, patience_s: None,
     ) -> None:
         """`lost_s` of the limit has gone already."""
-        self._gateways, self._request, self._ask, self._lost_s = gateways, request, ask, lost_s
+        self._gateways, self._request, self._ask = gateways, request, ask
         limit_s: float = request["limit_ms"] / 1000
         self._due = time.monotonic() + limit_s - lost_s
         self._patience_s = patience_for(limit_s)
@@ -122,7 +122,7 @@ class Race:
         return max(self._due + _GRACE_S - time.monotonic(), 0.0)
 
     def text_of(self, url: str, request: Json) -> str:
-        """For sending now: what has gone since it was made, as in opening a connection, comes off its limit."""
+        """For sending now: what has gone, as in measuring the link or opening a connection, comes off its limit."""
         limit_ms, left_ms = request["limit_ms"], self._left_ms()
         if limit_ms - left_ms > max(_SLIGHT_MS, _SLIGHT_SHARE * limit_ms):
             request = request | {"limit_ms": max(left_ms, SHORTEST_LIMIT_MS)}
@@ -207,7 +207,7 @@ class Race:
                     continue
                 self._awaited.add(url)
             request = self._request
-            if asked_at or self._lost_s > _GRACE_S / 5:
+            if asked_at:
                 request = request | {"limit_ms": max(self._left_ms(), SHORTEST_LIMIT_MS)}
             asked_at[url] = time.monotonic()
             threading.Thread(target=self._ask, args=(self, url, request), daemon=True).start()

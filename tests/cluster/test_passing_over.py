@@ -3,6 +3,7 @@
 import contextlib
 import http.server
 import json
+import re
 import select
 import socket
 import ssl
@@ -211,6 +212,34 @@ def test_the_link_is_stated_for_a_small_picture_too_since_its_manifest_may_be_la
 def test_a_distant_link_is_measured(render, frame):
     """Slow start makes its first filler take longer than a fifth of the limit."""
     assert stated_mbit(render, frame, lambda size: 2.4 if size else 0.6) < 30
+
+
+def slow_to_measure(answer, calls):
+    def respond(method, path, body):
+        calls.append(json.loads(body) if method == "POST" else path)
+        if size := path.partition("/v1/filler/")[2]:
+            time.sleep(1)
+            return 200, bytes(int(size))
+        return answer if method == "POST" else (200, b"[]")
+
+    return respond
+
+
+def test_measuring_a_distant_link_comes_off_the_limit_and_is_cut_short(render, stand_in, frame):
+    render(stand_in(slow_to_measure(frame, calls := [])), request={"dataset": "nova", "limit_ms": 14_000})
+    assert [call["limit_ms"] <= 13_000 for call in calls if isinstance(call, dict)] == [True]
+    assert [call for call in calls if "/v1/filler/" in call] == ["/v1/filler/0"]
+
+
+def test_a_suggested_limit_allows_for_measuring_the_link(stand_in, monkeypatch, tmp_path):
+    refusal = {"reason": "no_time", "message": "try a limit of 15000 ms", "retry_limit_ms": 15_000}
+    gateway = stand_in(slow_to_measure((503, json.dumps(refusal).encode()), []))
+    with pytest.raises(dlvr.Refused) as refused:
+        dlvr.Client(gateway, "t").render("nova", limit_ms=14_000)
+    assert refused.value.retry_limit_ms > 16_000
+    monkeypatch.setenv("DLVR_TOKEN", "t")
+    options = "--url", gateway, "--dataset", "nova", "--limit-ms", 14_000, "-o", tmp_path / "frame.png"
+    assert int(re.search(r"limit of (\d+) ms", run_dlvr("render", *options, check=False).stderr)[1]) > 16_000
 
 
 def test_python_never_gives_the_frame_of_another_request(stand_in, frame):

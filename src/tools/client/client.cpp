@@ -14,6 +14,10 @@ namespace {
 
 using std::chrono::milliseconds;
 
+// Measuring the link may take one such part of a frame's limit, or this long.
+constexpr int kMeasuringParts = 3;
+constexpr Duration kLeastMeasuring = milliseconds(100);
+
 constexpr Duration kLongestWait = std::chrono::seconds(60);
 constexpr Duration kWaitUnderDeadline = milliseconds(120);  // A refusal is due within 200 ms.
 constexpr Duration kFirstPause = milliseconds(20), kLongestPause = milliseconds(500);
@@ -100,43 +104,39 @@ Access Client::learn_gateways() {
 }
 
 // Gives the time that was lost to silent gateways.
-Duration Client::measure_link(Duration limit) {
-  Duration lost{};
-  for (size_t tries = 1; tries <= access_.gateways.size() && lost < limit / 2; ++tries) {
+void Client::measure_link(Duration limit, Time began) {
+  for (size_t tries = 1; tries <= access_.gateways.size() && Clock::now() < began + limit / 2; ++tries) {
     Patience patience = patience_for(limit);
     // They may all be well, and far away behind a tunnel.
     if (tries == access_.gateways.size()) patience.answer = patience.opening;
-    Time called = Clock::now();
     bool has_asked = access_.gateways.size() > 1;
     const auto on_call = [&] {
       // An only gateway may fail while it is timed, so it first names the others.
       if (!std::exchange(has_asked, true)) learn_gateways();
-      called = Clock::now();
     };
     try {
-      gauge_.measure(connection(current_), patience, on_call);
+      gauge_.measure(connection(current_), patience, began + std::max(limit / kMeasuringParts, kLeastMeasuring),
+                     on_call);
       break;
     } catch (const Fault& fault) {
       if (fault.kind != FaultKind::unavailable) throw;
       current_ = (current_ + 1) % access_.gateways.size();
-      lost += Clock::now() - called;
     }
   }
-  return lost;
 }
 
 std::string Client::render(Json request) {
   const auto stated = JsonField(request).find("limit_ms");
   const milliseconds limit(stated ? stated->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs);
-  const Duration lost = gauge_.link() ? Duration() : measure_link(limit);
+  const Time began = Clock::now();
+  if (!gauge_.link()) measure_link(limit, began);
+  const Duration lost = Clock::now() - began;
   const bool has_deadline = stated && limit.count() < kMaxLimitMs;
-  const Time began = Clock::now() - lost;
   const auto ask = [&] { return race_for(request, limit, has_deadline ? Clock::now() - began : lost); };
   return body_or_throw(with_backoff(has_deadline ? kWaitUnderDeadline : kLongestWait, ask));
 }
 
 HttpAnswer Client::race_for(Json request, milliseconds limit, Duration lost) {
-  if (lost > kTimeToGiveUp / 2) request["limit_ms"] = remaining_limit_ms(limit - lost).value_or(kMinLimitMs);
   const auto connection_to = [this](size_t gateway) -> GatewayConnection& { return connection(gateway); };
   FrameRace race(access_, connection_to, limit, Clock::now() + limit - lost, gauge_.link());
   std::optional<HttpAnswer> answer = race.run(std::move(request), current_);

@@ -31,8 +31,8 @@ class Client {
   Access learn_gateways();
 
   // Returns a final frame's PNG. If its gateway dies or stalls, asks another for what the remaining time allows.
-  // Throws a refusal as its Fault, or an unavailable Fault, "late", by limit_ms + kGraceMs. That time begins once the
-  // link has been measured, which the first large frame needs. A request that states no limit, or the longest, has no
+  // Throws a refusal as its Fault, or an unavailable Fault, "late", by limit_ms + kGraceMs. The first frame spends some
+  // of that on measuring the link. A request that states no limit, or the longest, has no
   // deadline, so it first waits out the limits on a user.
   std::string render(Json request);
 
@@ -40,7 +40,7 @@ class Client {
   GatewayConnection& connection(size_t gateway);
   HttpAnswer first_answer(const HttpCall& call, Duration timeout);
   HttpAnswer with_backoff(Duration longest_wait, const std::function<HttpAnswer()>& ask);
-  Duration measure_link(Duration limit);
+  void measure_link(Duration limit, Time began);
   HttpAnswer race_for(Json request, std::chrono::milliseconds limit, Duration lost);
 
   Access access_;

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "common/base/fault.h"
-#include "common/protocol/frame.h"
+#include "common/protocol/frame_json.h"
 
 namespace dlvr {
 namespace {
@@ -25,6 +25,14 @@ constexpr Duration kLongestSearch = 10s;
 constexpr Duration kLongestWaitOfRefusal = 2s;
 
 bool is_for_want_of_room(const HttpAnswer& answer) { return answer.status == 429 || answer.status == 503; }
+
+// The next try may lose as much before its request leaves, and a little more.
+void lengthen_suggestion(HttpAnswer& answer, Duration gone) {
+  const Json refusal = answer.status == 503 ? Json::parse(answer.body, nullptr, false) : Json();
+  if (gone == 0s || !refusal.contains("retry_limit_ms")) return;
+  const int64_t limit_ms = refusal.at("retry_limit_ms").get<int>() + gone * 5 / 4 / 1ms;
+  answer.body = dump(refusal_json(NoTime(std::min<int64_t>(limit_ms, kMaxLimitMs))));
+}
 
 }  // namespace
 
@@ -110,9 +118,12 @@ void FrameRace::enter(size_t gateway, Json request) {
 }
 
 void FrameRace::ask(GatewayConnection& connection, Entrant& entrant, const Json& request, const std::stop_token& stop) {
-  // What opening a connection takes comes off the limit.
-  const auto body = [&, began = Clock::now()] {
-    if (Clock::now() < began + std::max(kSlight, limit_ / kSlightParts)) return dump(request);
+  // What has gone, as in measuring the link or opening a connection, comes off the limit.
+  Duration gone{};
+  const auto body = [&] {
+    const Duration waited = Clock::now() - (due_ - limit_);
+    if (waited < std::max(kSlight, limit_ / kSlightParts)) return dump(request);
+    gone = waited;
     Json shortened = request;
     shortened["limit_ms"] = remaining_limit_ms(due_ - Clock::now()).value_or(kMinLimitMs);
     return dump(shortened);
@@ -120,6 +131,7 @@ void FrameRace::ask(GatewayConnection& connection, Entrant& entrant, const Json&
   try {
     HttpAnswer answer =
         connection.call({.method = "POST", .path = "/v1/frames", .link = link_, .late_body = body}, deadline_, stop);
+    lengthen_suggestion(answer, gone);
     note([&] {
       entrant.is_awaited = false;
       if (answer.lacks_catalog) {

@@ -30,10 +30,12 @@ bool has_timed_the_link(const HttpAnswer& answer, Duration round_trip) {
 
 }  // namespace
 
-void LinkGauge::measure(GatewayConnection& connection, Patience patience, const std::function<void()>& on_call) {
+void LinkGauge::measure(GatewayConnection& connection, Patience patience, Time until,
+                        const std::function<void()>& on_call) {
   // The first call pays for the connection. It also shows the round trip of a tunnel, which TCP does not.
   const Duration first_call = connection.call({"GET", "/v1/filler/0"}, patience).header_time;
-  StatedLink link{kSlowestBytesPerS, Duration::max()};
+  StatedLink link{kSlowestBytesPerS, first_call};
+  Duration next_takes = from_seconds(kSlowStartRoundTrips * to_seconds(first_call));
   const auto fetch = [&](size_t bytes) {
     on_call();
     const double body_s = bytes / kSlowestBytesPerS + kSlowStartRoundTrips * to_seconds(first_call);
@@ -42,17 +44,18 @@ void LinkGauge::measure(GatewayConnection& connection, Patience patience, const 
     link.round_trip = std::min(link.round_trip, answer.header_time);
     return answer;
   };
-  for (size_t bytes = kFirstFillerBytes; bytes <= kMostFillerBytes; bytes *= 3) {
+  for (size_t bytes = kFirstFillerBytes; bytes <= kMostFillerBytes && Clock::now() + next_takes <= until; bytes *= 3) {
     const HttpAnswer answer = fetch(bytes);
     if (answer.body.size() != bytes) return;
     measured_bytes_ = bytes;
+    next_takes = link.round_trip + 3 * answer.body_time;
     double rate = rate_of(answer);
     if (!has_timed_the_link(answer, link.round_trip)) {
       link.bytes_per_s = std::max(link.bytes_per_s, rate);
       continue;
     }
     // Either the smaller ones fitted into a shaper's burst, or this one met a pause of the machine.
-    if (rate < link.bytes_per_s / 2 && bytes > kFirstFillerBytes) {
+    if (rate < link.bytes_per_s / 2 && bytes > kFirstFillerBytes && Clock::now() + answer.body_time <= until) {
       const HttpAnswer again = fetch(bytes);
       if (again.body.size() == bytes) rate = rate_of(again);
     }

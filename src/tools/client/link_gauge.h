@@ -8,8 +8,8 @@ namespace dlvr {
 class LinkGauge {
  public:
   // Throws an unavailable Fault if the gateway is silent for `patience`. `on_call` comes before each call but the
-  // first.
-  void measure(GatewayConnection& connection, Patience patience, const std::function<void()>& on_call);
+  // first. It begins no filler that would end after `until`, and the link is then at least as wide as it states.
+  void measure(GatewayConnection& connection, Patience patience, Time until, const std::function<void()>& on_call);
 
   void note_frame(const HttpAnswer& answer);
   // After a refusal or a late frame, which a wrong figure may have caused.
