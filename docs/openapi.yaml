@@ -773,7 +773,7 @@ components:
         recovering: {type: boolean, description: The catalog may lack saved data.}
         recovering_remark: {type: string, description: "For a person: what it waits for."}
         awaited_holders: {type: array, items: {type: string}}
-        catalog_members: {type: object, additionalProperties: {enum: [up, joining, down]}}
+        catalog_members: {type: object, additionalProperties: {enum: [up, joining, damaged, down]}}
         catalog_seats: {type: integer, description: "The voters on etcd's own record, or 0 if no member has told yet."}
         catalog_room:
           type: object
