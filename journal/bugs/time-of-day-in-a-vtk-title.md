@@ -10,3 +10,4 @@
   "wall time=12" and "time=5 Jan" gave a time too. A wall, clock, CPU, GPU, user or system time no longer counts, nor a day before an English month, nor an hour before am or pm.
 - **Limit.** A title is free text, so no rule knows every other meaning of `time=`. To accept only known codes' titles would drop the times of users' own writers. `--times` replaces it.
 - **What failed next.** "a wall - time=10" and "time=10 PM2.5" lost their times, as a fourth tester, a model, found. Both have them again. "solver on GPU time=10" cannot be told from a GPU time, and has none.
+- **Asking.** "written at time=1405" may be either, so a title that speaks of a date or of its writing, with a number that fits a clock, needs `--times`. A bare "time=1405" stays a time, or every run with whole times would be refused at 1000. `test_stated_facts.py` shows both.

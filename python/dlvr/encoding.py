@@ -18,6 +18,11 @@ _RANGE_TO_KEEP = 1e12
 # A field that varies by less than this share of its size is a constant with float64's rounding errors.
 _ROUNDING_NOISE = 1e-13
 
+_UNSIGNED_OR_MARKS = (
+    "it holds negative integers, and a valid range that only unsigned ones reach. If they stand for large values, give "
+    "--fill nan. If they mean no data, name them, as in --fill=-9999. In Python, that is fill_values=."
+)
+
 
 def text_of(value: object) -> str:
     if type(value).__name__ == "Empty":  # An attribute of h5py's that has no value.
@@ -40,14 +45,26 @@ def marks_of_no_data(attributes: Mapping[str, Any]) -> list[float]:
     return [*map(float, marks), *(float(str(mark)) for mark in marks if isinstance(mark, np.float32))]
 
 
+def _range_that_needs_unsigned(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> list[Any]:
+    """Empty if it has none such, or says outright whether it is unsigned."""
+    if dtype.kind != "i" or "_Unsigned" in attributes:
+        return []
+    limits = [limit for name in ("valid_range", "valid_min", "valid_max") for limit in _numbers(attributes, name)][:2]
+    if len(limits) < 2 or (_packing(attributes) != (1, 0) and any(limit.dtype.kind == "f" for limit in limits)):
+        return []
+    return limits if limits[0] >= 0 and np.iinfo(dtype).max < limits[1] < 2 ** (8 * dtype.itemsize) else []
+
+
+def _packing(attributes: Mapping[str, Any]) -> tuple[float, float]:
+    scales, offsets = (_numbers(attributes, name, 1) for name in ("scale_factor", "add_offset"))
+    return float([*scales, 1][0]), float([*offsets, 0][0])
+
+
 def _is_unsigned(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> bool:
     """NetCDF's classic model has only signed integers. It marks unsigned ones, or gives bytes a range that needs it."""
-    if dtype.kind != "i" or "_Unsigned" in attributes:
-        return dtype.kind == "i" and text_of(attributes["_Unsigned"]).lower() == "true"
-    limits = [limit for name in ("valid_range", "valid_min", "valid_max") for limit in _numbers(attributes, name)][:2]
-    if dtype.itemsize > 1 or len(limits) < 2 or any(limit.dtype.kind == "f" for limit in limits):
-        return False
-    return bool(limits[0] >= 0 and np.iinfo(dtype).max < limits[1] < 2 ** (8 * dtype.itemsize))
+    if limits := _range_that_needs_unsigned(attributes, dtype):
+        return dtype.itemsize == 1 and all(limit.dtype.kind != "f" for limit in limits)
+    return dtype.kind == "i" and text_of(attributes.get("_Unsigned")).lower() == "true"
 
 
 def netcdf_default_fill(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> list[float]:
@@ -76,9 +93,9 @@ class Encoding:
 
     @classmethod
     def of(cls, attributes: Mapping[str, Any], dtype: np.dtype[Any], more_fills: Iterable[float] = ()) -> Encoding:
-        scale = float([*_numbers(attributes, "scale_factor", 1), 1][0])
-        offset = float([*_numbers(attributes, "add_offset", 1), 0][0])
-        is_unsigned = _is_unsigned(attributes, dtype)
+        scale, offset = _packing(attributes)
+        is_unsigned = _is_unsigned(attributes, dtype) or bool(_range_that_needs_unsigned(attributes, dtype))
+        doubt = (cls(low=0), _UNSIGNED_OR_MARKS) if is_unsigned and not _is_unsigned(attributes, dtype) else None
 
         def stored(marker: Any) -> float:
             return float(marker) + (2.0 ** (8 * dtype.itemsize) if is_unsigned and marker < 0 else 0)
@@ -93,7 +110,7 @@ class Encoding:
                 else:
                     limits[side] = stored(limit)
         fills = *marks_of_no_data(attributes), *more_fills
-        return cls(tuple(map(stored, fills)), limits[0], limits[1], scale, offset, is_unsigned)
+        return cls(tuple(map(stored, fills)), limits[0], limits[1], scale, offset, is_unsigned, doubt)
 
     @property
     def is_scaled(self) -> bool:
@@ -108,14 +125,13 @@ class Encoding:
 
     def decode(self, stored: Any) -> npt.NDArray[Any]:
         """The values, with NaN for no data. A masked array's mask counts too."""
-        values = np.asarray(stored)
+        values, fills = np.asarray(stored), self.fill_values
         if self.is_unsigned:
+            fills = tuple(fill + 2.0 ** (8 * values.itemsize) if fill < 0 else fill for fill in fills)
             values = values.view(values.dtype.str.replace("i", "u"))
         # In the array's own precision, since 1e20 typed as a double is not the 1e20 in a float32 file.
         with np.errstate(over="ignore"):
-            markers = np.array(
-                [self.low, self.high, *self.fill_values], values.dtype if values.dtype.kind == "f" else "f8"
-            )
+            markers = np.array([self.low, self.high, *fills], values.dtype if values.dtype.kind == "f" else "f8")
         gaps = [values == fill for fill in markers[2:]]
         if np.isfinite(markers[:2]).any():
             gaps.append((values < markers[0]) | (values > markers[1]))

@@ -48,6 +48,8 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
         cure = "Give --time-units or --times (time_units= or times=)"
         raise BadVolume(f"the arrays count time differently, in {sorted(units)}. {cure}.")
     if "times" not in stated:
+        if doubtful := [volume for volume in volumes if volume.doubt_of_time]:
+            raise BadVolume(f"{doubtful[0].name}: {doubtful[0].doubt_of_time}")
         _require_other_moments(volumes)
     if len(times) < len(volumes) or len(units) > 1 or len(set(times)) == 1:
         _require_listed_in_time(volumes, stated)

@@ -131,6 +131,7 @@ class Volume:
         self._find_place()
         self._own_time, self.time_units = source.time_at(self.at)
         self.time, self.units = self._own_time, ""
+        self.doubt_of_time = source.doubt_of_time
         # The units that the user has named, and those that the present numbers are known to be in.
         self._named: Mapping[str, str] = {}
         self._carried: Mapping[str, str] = {name: vars(self)[key] for key, some in _MEASURES.items() for name in some}
@@ -183,6 +184,8 @@ class Volume:
                     own[name], carried[name] = _measured_in(units, name, own[name], carried[name]), units
         if self.has_arrays_time and "time" not in stated:
             own["_own_time"] = own["time"]
+        if "time" in stated:
+            own["doubt_of_time"] = ""
         own |= {key: stated[key] for key in ("fill_values", "scale", "offset") if key in stated}
         own["total_scale"] = self._scale_to(named.get("units", ""), own["scale"], own["offset"])
         own["_encoding"] = self._encoding_with(own["fill_values"], own["total_scale"], own["offset"] or 0)
@@ -388,6 +391,11 @@ class Volume:
         found = None if self._irregularity else grid.place(axes, self.shape[::-1])
         if not found and self.spacing is None and any(axis.extent for axis in axes):
             grid.warn_of_no_scale()
+        if found and self.origin is None and not set(self.kept_axes).isdisjoint(self.source.lost_bounds):
+            raise BadVolume(
+                "its coordinates name bounds, which xarray has left behind. Leave it unloaded, or give its low corner: "
+                f"if they are the cells' centres, that is dlvr.Volume(array, origin={[float(x) for x in found[0]]})."
+            )
         self.origin, self.spacing = found or (None, None)
         self.length_units = grid.length_units(axes) if found else ""
 

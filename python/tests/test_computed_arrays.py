@@ -37,7 +37,6 @@ def test_a_lost_zarr_chunk_is_refused_after_xarray_has_loaded_it(tmp_path):
     np.testing.assert_array_equal(whole(Volume(run[0])), RAMP)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an array in memory has no way back to its store")
 def test_a_lost_zarr_chunk_with_no_fill_value_is_refused_after_xarray_has_loaded_it(tmp_path):
     loaded = run_that_has_lost_a_chunk(tmp_path / "store", "i4")[1].load()
     loaded[4] = RAMP[4]  # zarr 2 leaves there whatever the memory held, such as the timestep before.
@@ -124,3 +123,67 @@ def test_the_default_fill_of_floats_is_refused_after_arithmetic(tmp_path, coordi
 def test_one_unwritten_integer_is_refused_after_arithmetic_without_coordinates(tmp_path):
     with pytest.raises(BadVolume):
         whole(Volume(2 * xarray.load_dataarray(write(tmp_path / "a.nc", "i2", coordinates=False))))
+
+
+def test_nothing_tells_that_array_from_one_that_was_never_in_a_file(tmp_path):
+    doubled = 2 * xarray.load_dataarray(write(tmp_path / "a.nc", "i2", coordinates=False))
+    made = xarray.DataArray(2 * RAMP.astype("i2"), dims=tuple("zyx"), name="rho")
+    assert doubled.identical(made) and (doubled.dtype, doubled.encoding) == (made.dtype, made.encoding)
+
+
+def test_a_whole_store_with_no_fill_value_needs_the_users_word_only_once_it_is_out_of_reach(tmp_path):
+    xarray.Dataset({"rho": (tuple("zyx"), RAMP.astype("i4"))}).to_zarr(tmp_path)
+    lazy, chunked = (xarray.open_zarr(tmp_path, chunks=chunks).rho for chunks in (None, {}))
+    for volume in Volume(lazy), Volume(chunked), Volume(chunked.compute(), sparse=True):
+        np.testing.assert_array_equal(whole(volume), RAMP)
+
+
+@pytest.mark.parametrize("fill", [0, np.nan])
+@pytest.mark.parametrize("chunks", [(8, 8, 8), (2, 8, 8)])
+def test_the_store_shows_a_lost_chunk_that_the_values_hide(tmp_path, fill, chunks):
+    air = (np.exp(-np.indices(NOISE.shape)[0] * 2) * NOISE).astype("f4")
+    zarr.save_array(str(tmp_path), air, chunks=chunks, fill_value=fill)
+    lazy = dask.array.from_zarr(str(tmp_path))
+    np.testing.assert_array_equal(whole(Volume(lazy + NOISE)), air + NOISE)
+    (tmp_path / "2.1.1").unlink()
+    for array in lazy, lazy + NOISE, xarray.DataArray(lazy, dims=tuple("zyx")) + NOISE:
+        with pytest.raises(BadVolume, match="sparse=True"):
+            whole(Volume(array))
+
+
+def test_a_store_may_leave_out_its_background_and_later_timesteps(tmp_path):
+    ball = NOISE * (RADIUS < 7)
+    zarr.open(str(tmp_path), "w", shape=(3, *ball.shape), chunks=(1, 4, 4, 4), write_empty_chunks=False)[0] = ball
+    np.testing.assert_array_equal(whole(Volume(dask.array.from_zarr(str(tmp_path))[0] + NOISE)), ball + NOISE)
+
+
+@pytest.mark.parametrize(("model", "chunks"), [("NETCDF3_64BIT_OFFSET", None), ("NETCDF4", None), ("NETCDF4", [8] * 3)])
+def test_the_file_shows_a_gap_that_was_not_filled(tmp_path, model, chunks):
+    for name, slabs in ("whole", (0, 8, 16)), ("part", (0, 16)):
+        with netCDF4.Dataset(tmp_path / name, "w", format=model) as file:
+            file.set_fill_off()
+            sides = [file.createDimension(axis, n).name for axis, n in zip("zyx", (24, 48, 48), strict=True)]
+            rho, values = file.createVariable("rho", "f4", sides, chunksizes=chunks), np.tile(NOISE, (1, 2, 2))
+            for z in slabs:
+                rho[z : z + 8] = values[z : z + 8]
+    with xarray.open_mfdataset([tmp_path / "whole"]) as run:
+        np.testing.assert_array_equal(whole(Volume(run.rho)), values)
+    if not chunks and (
+        (status := (tmp_path / "part").stat()).st_blksize > 4096 or 512 * status.st_blocks >= status.st_size
+    ):
+        pytest.skip("this file system does not tell what was never written")
+    with netCDF4.Dataset(tmp_path / "part") as file, pytest.raises(BadVolume, match="incomplete"):
+        whole(Volume(file["rho"]))
+    with xarray.open_mfdataset([tmp_path / "part"]) as run:
+        for array in run.rho, run.rho + values, run.rho.compute():
+            with pytest.raises(BadVolume, match="incomplete"):
+                whole(Volume(array))
+
+
+def test_a_variable_loads_from_the_handle_that_has_just_written_it(tmp_path):
+    with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
+        file.set_fill_off()
+        rho = file.createVariable("rho", "f4", [file.createDimension(axis, 24).name for axis in "zyx"], zlib=True)
+        file.sync()
+        rho[:] = NOISE
+        np.testing.assert_array_equal(whole(Volume(rho)), NOISE)

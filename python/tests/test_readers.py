@@ -704,9 +704,9 @@ def test_the_file_behind_an_array_of_xarray_is_not_opened_by_its_path_again(tmp_
         return open_file(name, flags, fapl)
 
     monkeypatch.setattr("h5py.h5f.open", noting_driver)
-    for array, expected in (rho, []), (rho + 1, [h5py.h5fd.fileobj_driver]):
+    for array in rho, rho + 1:
         np.testing.assert_array_equal(whole(Volume(array, spacing=(1, 1, 1))), array)
-        assert drivers == expected
+        assert set(drivers) == {h5py.h5fd.fileobj_driver}
 
 
 @pytest.mark.parametrize(("number", "gap"), [("{:g} ", "\n"), ("{:.3f}", " ")], ids=["as VTK writes", "fixed point"])

@@ -61,17 +61,37 @@ def test_ranks_whose_times_differ_are_no_timesteps():
         joined(files)
 
 
-@pytest.mark.parametrize(("names", "stated"), [("ab", {"dims": [9, 4, 5]}), (["rank2", "rank3"], {})])
+@pytest.mark.parametrize(
+    ("names", "stated"),
+    [("ab", {"dims": [9, 4, 5]}), (["rank2", "rank3"], {}), (["rank0", "rank1", "rank3", "rank4"], {})],
+)
 def test_an_absent_outer_layer_of_parts_is_refused(names, stated):
     with pytest.raises(BadVolume, match="--sparse"):
         whole(*joined(ranks(names, **stated)))
-    assert whole(*joined(list(names), sparse=True)).shape == (5, 4, 6)
+    assert whole(*joined(list(names), sparse=True)).shape == (5, 4, 3 * len(names))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they are the files of a whole, smaller run")
 def test_the_last_ranks_are_missed_where_no_file_states_the_whole():
+    *files, last = ranks(["rank0", "rank1", "rank2"])
+    Path(last).unlink()
     with pytest.raises(BadVolume):
-        whole(*joined(ranks(["rank0", "rank1", "rank2"])[:2]))
+        whole(*joined(files))
+
+
+@pytest.mark.parametrize("name", ["rank{}", "step7_part{:03}.h5", "7.h5.{}"])
+def test_the_last_ranks_are_not_missed_while_their_files_lie_beside(name):
+    files = ranks([name.format(n) for n in range(3)])
+    with pytest.raises(BadVolume, match=f"{files[2]} is named like.*--sparse"):
+        joined(files[:2])
+    assert whole(*joined(files[:2], sparse=True)).shape == (5, 4, 6)
+    ranks([name.replace("7", "8").format(n) for n in range(3)])
+    assert whole(*joined(files)).shape == (5, 4, 9)
+
+
+@pytest.mark.parametrize(("numbers", "stated"), [((1, 5), {}), ((1, 3, 5, 7), {}), ((4, 5, 9), {"dims": [9, 4, 5]})])
+def test_ranks_may_be_numbered_with_gaps(numbers, stated):
+    assert whole(*joined(ranks([f"rank{n}" for n in numbers], **stated))).shape == (5, 4, 3 * len(numbers))
 
 
 @pytest.mark.parametrize(
@@ -145,6 +165,10 @@ def test_bounds_place_the_cells_of_an_array_of_xarray():
     xarray.load_dataset("a.nc").to_zarr("store")
     for dataset in xarray.load_dataset("a.nc", decode_coords="all"), xarray.open_zarr("store"):
         assert Volume(dataset.rho).origin[2] == 0
+    loaded = xarray.open_zarr("store").rho.load()
+    with pytest.raises(BadVolume, match=r"bounds.*origin=\[-0.5, -0.5, -1.0\]"):
+        Volume(loaded)
+    assert Volume(loaded, origin=(0, 0, 0)).spacing == [1, 1, 2]
 
 
 def test_the_least_value_of_a_smooth_tile_is_no_blank():
@@ -153,10 +177,39 @@ def test_the_least_value_of_a_smooth_tile_is_no_blank():
     np.testing.assert_allclose(whole(open_volume("a")), values, rtol=1e-6)
 
 
-def test_a_loose_valid_range_leaves_shorts_signed():
+@pytest.mark.parametrize("limit", [60000, 60000.0])
+def test_the_user_says_whether_shorts_are_unsigned_by_their_range(limit):
     with h5py.File(hdf5("a.h5", {"n": np.int16([[[-9999, 5]]])}), "a") as file:
-        file["n"].attrs.update(valid_min=0, valid_max=60000)
-    np.testing.assert_array_equal(whole(open_volume("a.h5")), [[[np.nan, 5]]])
+        file["n"].attrs.update(valid_min=0, valid_max=limit)
+    with pytest.raises(BadVolume, match=r"unsigned.*--fill nan"):
+        open_volume("a.h5").survey()
+    for fill, first in (-9999, np.nan), (np.nan, 55537):
+        (volume := open_volume("a.h5", fill_values=[fill])).survey()
+        np.testing.assert_array_equal(whole(volume), [[[first, 5]]])
+
+
+@pytest.mark.parametrize("marks", [{}, {"_FillValue": np.int16(-1)}, {"scale_factor": 0.5}])
+@pytest.mark.parametrize("opener", [open_volume, lambda path: Volume(xarray.load_dataarray(path))])
+def test_only_negative_shorts_raise_that_question(marks, opener):
+    attributes = {"valid_range": np.int32([0, 65534]), **marks}
+    for name, values in ("low", RAMP), ("high", 100 * RAMP):
+        stored = values.astype("u2").view("i2")
+        xarray.DataArray(stored, dims=tuple("zyx"), name="n", attrs=attributes).to_netcdf(name)
+    (volume := opener("low")).survey()
+    np.testing.assert_array_equal(whole(volume), RAMP * marks.get("scale_factor", 1))
+    with pytest.raises(BadVolume, match="unsigned"):
+        opener("high").survey()
+
+
+def test_the_user_says_the_time_if_a_title_may_give_that_of_day():
+    Path("a.vtk").write_text(f"# vtk DataFile Version 3.0\nrho, written at time=1405\n{BODY}")
+    with pytest.raises(BadVolume, match=r"time of day.*--times"):
+        as_volumes([open_volume("a.vtk")], {})
+    assert as_volumes([open_volume("a.vtk")], {"times": [3]})
+    assert as_volumes([open_volume("a.vtk", time=1405)], {})[0].time == 1405
+    for title, time in ("rho at time=1405", 1405), ("written at time=1475", 1475), ("saved time=1405 s", 1405):
+        Path("a.vtk").write_text(f"# vtk DataFile Version 3.0\n{title}\n{BODY}")
+        assert as_volumes([open_volume("a.vtk")], {})[0].time == time
 
 
 def test_a_linked_files_own_time_comes_first():

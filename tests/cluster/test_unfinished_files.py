@@ -97,12 +97,22 @@ def test_an_empty_background_loads(routes, planes):
         result.check(values)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file is that of a whole field around an obstacle")
-def test_a_box_that_one_rank_never_wrote_is_refused_without_a_hole(routes):
+@pytest.mark.parametrize("box", [np.s_[24:, :24, :24], np.s_[10:20, 39:, :]], ids=["even", "uneven"])
+def test_a_box_that_one_rank_never_wrote_is_refused_without_a_hole(routes, box):
     values = DENSE.copy()
-    values[24:, :24, :24] = 0
-    np.save("a.npy", values)
-    routes.python("a.npy").check_refused()
+    values[box] = 0
+    with h5py.File("a.h5", "w") as file:
+        file["rho"] = values
+    for result in *loads(routes, values, range(48)), routes.python("a.h5"):
+        result.check_refused("incomplete", "--sparse")
+    routes.native("--sparse", "a.npy").check(values)
+
+
+def test_a_field_around_an_obstacle_loads(routes):
+    values = DENSE.copy()
+    values[:12, 18:30, 18:30] = 0
+    for result in loads(routes, values, range(48)):
+        result.check(values)
 
 
 def test_an_absent_chunk_is_refused_though_it_reads_as_no_data(routes):

@@ -15,6 +15,7 @@ from ..grid import name_axes
 from .conventions import interpret
 from .described import Described, Sliceable
 from .hdf5 import h5netcdf_variable, hdf5_variable, linked_variable
+from .incomplete_sources import refuse_incomplete_source
 from .lost_chunks import refuse_lost_chunk
 from .netcdf import netcdf_variable, xarray_variable
 from .unwritten import is_unwritten_in_map
@@ -65,7 +66,7 @@ def _of_no_known_library(array: Sliceable) -> Described:
         units=text_of(attributes.get("units", getattr(array, "units", getattr(array, "unit", None) or ""))),
     )
     if type(array).__module__.startswith("dask."):
-        found.is_unwritten = partial(refuse_lost_chunk, array)
+        found.is_unwritten = lambda *asked: refuse_lost_chunk(array, *asked) or refuse_incomplete_source(array, *asked)
     elif isinstance(array, np.memmap) and array.filename:
         found.is_unwritten = partial(is_unwritten_in_map, array)
     if isinstance(names := getattr(array, "dims", None) or getattr(array, "dimensions", None), tuple):

@@ -27,6 +27,7 @@ def interpret(variable: Variable, order: str | None) -> Described:
     found = Described(variable.array, variable.encoding(), axes, units=variable.units, path=variable.path)
     found.is_unwritten, found.other_files = variable.is_unwritten, variable.other_files
     found.group, found.field, found.raw_offset = variable.group.strip("/"), variable.name, variable.raw_offset
+    found.lost_bounds = [variable.dimensions.index(name) for name in variable.lost_bounds]
     outer, _, vector = found.group.rpartition("/")
     if variable.name in ("x", "y", "z") and vector and not vector[-1].isdigit():
         found.group, found.field = outer, f"{vector}/{variable.name}"

@@ -73,6 +73,8 @@ class Described:
     irregularity: str = ""  # Why the grid is no box of equal cells, where the axes alone do not show it.
     grid_may_be_fields: bool = False  # It is from arrays with three axes, which only their names make coordinates.
     doubt_of_order: str = ""  # Why only the user can say which axis is which, though the axes alone would tell.
+    doubt_of_time: str = ""  # The refusal, if the user gives none in place of its own.
+    lost_bounds: Sequence[int] = ()  # The axes whose cells' bounds are out of reach.
     unread: Sequence[str] = ()  # What lies beside it and may place it, but was not understood.
     triples: dict[str, Any] = dataclasses.field(default_factory=dict)  # All threes of numbers beside it, by path.
     field: str = ""

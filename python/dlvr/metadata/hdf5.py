@@ -17,7 +17,7 @@ from ..encoding import Encoding, netcdf_default_fill
 from ..errors import BadVolume
 from .described import as_slices
 from .surroundings import Group, is_bare_dimension
-from .unwritten import breaks_off, chunks_meeting, has_empty_part, has_unwritten_hole
+from .unwritten import breaks_off, chunks_meeting, has_empty_part, has_unwritten_hole, has_unwritten_zeros
 from .variable import Variable
 
 # Objects or attributes at a file's root that show it to be FLASH's, Athena++'s, Parthenon's, GAMER's, Chombo's or GDF.
@@ -111,7 +111,21 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
         return bool(np.isnan(fill)) and "_FillValue" not in array.attrs and breaks_off(array, box, fill)
     properties = array.id.get_create_plist()
     is_early = properties.get_alloc_time() == h5py.h5d.ALLOC_TIME_EARLY and properties.get_layout() != h5py.h5d.COMPACT
-    return has_empty_part(array, box, fill, array.chunks) if is_early or fill != 0 else breaks_off(array, box, fill)
+    if is_early or fill != 0:
+        return has_empty_part(array, box, fill, array.chunks)
+    return has_unwritten_zeros(array, key, is_data, is_chunked=bool(array.chunks))
+
+
+def lacks_storage(path: Path, array: Any, box: list[slice]) -> bool:
+    """Whether some of the box has none, and reads as zeros. The file may be open as a stream."""
+    if _filling(array) != 0 or array.is_virtual or array.external:
+        return False
+    if array.chunks:
+        return _lacks_chunk(array, box)
+    if (start := array.id.get_offset()) is None:
+        return not array.id.get_storage_size()
+    with path.open("rb") as file:
+        return has_unwritten_hole(file.fileno(), start, array.shape, array.dtype.itemsize, box)
 
 
 def _lacks_chunk(array: Any, box: list[slice]) -> bool:

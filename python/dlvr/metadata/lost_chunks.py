@@ -35,7 +35,7 @@ def _cubes(shape: Sequence[int]) -> list[tuple[slice, ...]]:
     return list(itertools.product(*along))
 
 
-def _in_flat_cubes(values: Any) -> Any:
+def in_flat_cubes(values: Any) -> Any:
     cells, found = _cubes(values.shape), np.zeros(values.shape, bool)
     is_flat = functools.reduce(np.logical_and, (values[cells[0]] == values[other] for other in cells))
     for cell in cells if is_flat.any() else ():
@@ -63,7 +63,7 @@ def _numbers_in_boxes(values: LazyArray, box: list[slice]) -> list[float]:
     boxed: Counter[float] = Counter()
     backgrounds, varying = set(), 0
     for piece in pieces_in(values, box):
-        is_flat = _in_flat_cubes(piece)
+        is_flat = in_flat_cubes(piece)
         varying += np.count_nonzero(~is_flat & np.isfinite(piece))
         numbers, counts = np.unique(piece[is_flat], return_counts=True)
         for number in numbers[np.argsort(counts)[-_MOST_SUSPECTS:]]:

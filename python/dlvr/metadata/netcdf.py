@@ -15,10 +15,11 @@ from ..errors import BadVolume
 from .classic_netcdf import has_hole, require_whole
 from .default_fill import refuse_default_fill
 from .described import LazyArray, as_slices
+from .incomplete_sources import has_gap_of_zeros, refuse_incomplete_source
 from .lost_chunks import may_be_from_zarr, refuse_lost_chunk
-from .source_files import bounds_of
+from .source_files import bounds_of, has_lost_bounds
 from .surroundings import Group
-from .unwritten import ends_in_zeros
+from .unwritten import has_unwritten_zeros
 from .variable import Variable
 
 _PACKING = "scale_factor", "add_offset", "_Unsigned"
@@ -29,6 +30,7 @@ _MARKS_OR_VALUES = (
     "valid_range, valid_min or valid_max, or never written. Give each file by itself to dlvr.open_volume, or drop such "
     "values with where(). If they are true values, give dlvr.Volume(array, fill_values=[math.nan])."
 )
+_READ_AS_SIGNED = "its valid range marks it as unsigned, which xarray has overlooked. Use dlvr.open_volume(FILE)."
 
 
 def netcdf_variable(array: Any) -> Variable:
@@ -37,8 +39,12 @@ def netcdf_variable(array: Any) -> Variable:
 
     def is_unwritten(key: Any, is_data: Callable[[Any], bool]) -> bool:
         """Writers may switch the filling off."""
-        number = list(array.group().variables).index(array.name)
-        return ends_in_zeros(variable.array, key, is_data) or has_hole(path, number, array, as_slices(key))
+        if has_unwritten_zeros(variable.array, key, is_data, is_chunked=isinstance(array.chunking(), list)):
+            return True
+        if root.disk_format != "HDF5":
+            return has_hole(path, list(array.group().variables).index(array.name), array, as_slices(key))
+        root.sync()  # Its writer may be this very handle.
+        return has_gap_of_zeros(path, f"{variable.group.rstrip('/')}/{array.name}", as_slices(key))
 
     require_whole(path := Path(array.group().filepath()).absolute())
     variable, root = _netcdf_variable(array), array.group()
@@ -94,8 +100,9 @@ def xarray_variable(array: Any) -> Variable:
     attributes = {**array.attrs, "coordinates": auxiliary}
     root = Group({str(name): other.variable for name, other in coordinates.items()}, {})
     finders = [refuse_default_fill] * ("dtype" not in array.encoding and "_FillValue" not in array.attrs)
-    finders += [refuse_lost_chunk] * may_be_from_zarr(array)
+    finders += [refuse_lost_chunk] * may_be_from_zarr(array) + [refuse_incomplete_source]
     variable.is_unwritten = partial(_any_finds, finders, array)
+    variable.lost_bounds = [str(name) for name in array.dims if name in coordinates and has_lost_bounds(array, name)]
     return replace(variable, attributes=attributes, find=find, root=root)
 
 
@@ -131,10 +138,9 @@ def _what_is_left(array: Any) -> Encoding:
     unwritten = unwritten if is_netcdf or is_computed else []  # where() and astype() keep it, but not the source.
     undone = {name: array.encoding[name] for name in _PACKING if name in array.encoding}
     was_decoded_as_signed = array.dtype != stored_type and "_Unsigned" not in undone
-    if was_decoded_as_signed and Encoding.of(array.attrs, stored_type).is_unsigned:
-        raise BadVolume(
-            "its valid range marks it as unsigned, which xarray has overlooked. Use dlvr.open_volume(FILE)."
-        )
+    overlooked = Encoding.of({**array.attrs, **undone}, stored_type) if was_decoded_as_signed else Encoding()
+    if overlooked.is_unsigned and not overlooked.doubt:
+        raise BadVolume(_READ_AS_SIGNED)
     if undone:
         certain, inherited = Encoding(), _unpacked_marks({**array.attrs, **undone}, stored_type, unwritten)
     else:
@@ -145,8 +151,12 @@ def _what_is_left(array: Any) -> Encoding:
         attributes = {key: array.attrs[key] for key in array.attrs if key not in packed}
         inherited = Encoding.of(attributes, array.dtype, [*unwritten, *marks])
         certain = inherited.without_range()
+    if overlooked.doubt:
+        return replace(certain, doubt=(inherited, _READ_AS_SIGNED))
     is_its_files = not array._in_memory and array.chunks is None  # It has not been read, so nothing has changed it.
-    return inherited if is_its_files or inherited == certain else replace(certain, doubt=(inherited, _MARKS_OR_VALUES))
+    if is_its_files or inherited == certain or inherited.doubt:
+        return inherited
+    return replace(certain, doubt=(inherited, _MARKS_OR_VALUES))
 
 
 def _unpacked_marks(attributes: dict[str, Any], stored_type: np.dtype[Any], unwritten: list[float]) -> Encoding:

@@ -4,11 +4,14 @@ from __future__ import annotations
 
 import contextlib
 import gc
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+
+_NETCDF_WRAPPERS = "NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper"
 
 
 @contextlib.contextmanager
@@ -31,18 +34,42 @@ def variables_in(path: Path) -> Iterator[list[tuple[str, Any, Any]]]:
         yield [(name, it, it.__dict__) for name, it in file.variables.items()]
 
 
-def stores_behind(array: Any) -> Iterator[Any]:
-    """The arrays of Zarr that it still refers to. This needs no knowledge of how either library arranges them."""
+def _objects_behind(array: Any) -> Iterator[tuple[str, str, Any]]:
+    """What it still refers to, with each one's library and class. This needs no knowledge of how they are arranged."""
     waiting, seen = [array], set()
     while waiting:
         if id(item := waiting.pop()) in seen:
             continue
         seen.add(id(item))
         library, kind = type(item).__module__.partition(".")[0], type(item).__name__
+        yield library, kind, item
+        is_inner = library in ("dask", "xarray") and kind not in ("ZarrArrayWrapper", *_NETCDF_WRAPPERS)
+        if is_inner or isinstance(item, dict | list | tuple):
+            waiting += gc.get_referents(item)
+
+
+def stores_behind(array: Any) -> Iterator[Any]:
+    """The arrays of Zarr that it still refers to."""
+    for library, kind, item in _objects_behind(array):
         if (library, kind) in (("zarr", "Array"), ("xarray", "ZarrArrayWrapper")):
             yield item if library == "zarr" else item.get_array()
-        elif library in ("dask", "xarray") or isinstance(item, dict | list | tuple):
-            waiting += gc.get_referents(item)
+
+
+def variables_behind(array: Any) -> set[tuple[Path, str]]:
+    """The files and names of the NetCDF variables that it still refers to, or that it may have been read from."""
+    wrappers = (item for _, kind, item in _objects_behind(array) if kind in _NETCDF_WRAPPERS)
+    found = {(getattr(item.datastore, "_filename", ""), item.variable_name) for item in wrappers}
+    if hasattr(array, "coords"):
+        found |= {(each.encoding.get("source", ""), array.name) for each in (array, *array.coords.values())}
+    return {(Path(path), str(name)) for path, name in found if isinstance(path, str) and os.path.isfile(path)}
+
+
+def has_lost_bounds(array: Any, dimension: Any) -> bool:
+    """Whether that coordinate names some, and nothing leads back to its file or store."""
+    coordinate = array.coords[dimension]
+    if "bounds" not in coordinate.attrs | coordinate.encoding or os.path.isfile(coordinate.encoding.get("source", "")):
+        return False
+    return next(stores_behind(array), None) is None
 
 
 def bounds_of(array: Any, coordinate: Any, name: str) -> Any:

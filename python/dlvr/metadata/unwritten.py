@@ -18,6 +18,8 @@ from .described import Sliceable, as_slices
 
 _TILES_A_SIDE, _LEAST_TILE = 8, 4
 _WINDOW = 256
+_MOST_WRITERS_A_SIDE = 16
+_LEAST_SHARE_VARYING = 0.9
 
 # File systems with larger blocks, such as ZFS and those on a network, may store written zeros as holes too.
 _BLOCK = 4096
@@ -96,14 +98,63 @@ def breaks_off(array: Sliceable, box: Sequence[slice], fill: Any) -> bool:
     return bool(np.all(last != fill) and last.min() < last.max())
 
 
-def ends_in_zeros(array: Sliceable, key: Any, is_data: Callable[[Any], bool]) -> bool:
-    """With its array, a FinderOfUnwritten for a format whose writers may size the file first."""
-    return is_data(0) and breaks_off(array, as_slices(key), 0)
+def _share_around(is_zero: Any, at: int) -> slice | None:
+    """The run of zeros there, if it is what an even division of the line among some writers would give to one."""
+    ends = np.flatnonzero(~np.pad(is_zero, 1)) - 1
+    start, stop, size = int(ends[ends < at][-1]) + 1, int(ends[ends > at][0]), len(is_zero)
+    for writers in range(1, min(size // _LEAST_TILE, _MOST_WRITERS_A_SIDE) + 1):
+        least, spare = divmod(size, writers)
+        before, shift = divmod(start, least)  # Each writer before it may have one of the spare cells, or the last all.
+        if shift <= min(before, spare) and 0 <= stop - start - least <= (spare if stop == size else min(spare, 1)):
+            return slice(start, stop)
+    return None
+
+
+def lacks_a_share(array: Sliceable, box: Sequence[slice]) -> bool:
+    """Whether a field that varies from cell to cell has a box of zeros that is one writer's share."""
+    if len(axes := _long_axes(box)) != 3:
+        return False
+
+    def within(*cuts: Any) -> list[slice]:
+        part = list(box)
+        for axis, cut in zip(axes, as_slices(cuts), strict=True):
+            part[axis] = slice(box[axis].start + cut.start, box[axis].start + cut.stop)
+        return part
+
+    def line(point: Sequence[int], axis: int) -> Any:
+        return np.ravel(array[tuple(within(*point[:axis], slice(0, sizes[axis]), *point[axis + 1 :]))])
+
+    sizes = [box[axis].stop - box[axis].start for axis in axes]
+    probed = (
+        sorted({n * (2 * k + 1) // (2 * _MOST_WRITERS_A_SIDE) for k in range(_MOST_WRITERS_A_SIDE)}) for n in sizes[:2]
+    )
+    starts = list(itertools.product(*probed))
+    rows = np.array([line(start, 2) for start in starts])
+    own, above, before = rows[1:, 1:], rows[:-1, 1:], rows[1:, :-1]
+    if rows.all() or np.sum((own != 0) & (own != above) & (own != before)) <= _LEAST_SHARE_VARYING * np.sum(own != 0):
+        return False
+    if not all(_share_around(row == 0, int(np.argmax(row == 0))) for row in rows if not row.all()):
+        return False
+    first, column = np.argwhere(rows == 0)[0].tolist()
+    point = *starts[first], column
+    share = [_share_around(line(point, axis) == 0, point[axis]) for axis in range(3)]
+    return all(share) and holds_only(array, within(*share), 0)
+
+
+def has_unwritten_zeros(
+    array: Sliceable, key: Any, is_data: Callable[[Any], bool], *, is_chunked: bool = False
+) -> bool:
+    """With its array, a FinderOfUnwritten for a format whose writers may size the file first.
+
+    Probing a chunked array would decode it many times over, and its absent chunks tell instead.
+    """
+    box = as_slices(key)
+    return is_data(0) and (breaks_off(array, box, 0) or (not is_chunked and lacks_a_share(array, box)))
 
 
 def is_unwritten_at(path: Any, offset: int, array: Sliceable, key: Any, is_data: Callable[[Any], bool]) -> bool:
-    """Both tests, for an array that lies there in C's order."""
-    if ends_in_zeros(array, key, is_data):
+    """By its values and its holes, for an array that lies there in C's order."""
+    if has_unwritten_zeros(array, key, is_data):
         return True
     with open(path, "rb") as file:
         return has_unwritten_hole(file.fileno(), offset, array.shape, array.dtype.itemsize, as_slices(key))
@@ -115,7 +166,7 @@ def is_unwritten_in_map(array: Any, key: Any, is_data: Callable[[Any], bool]) ->
     turned, key = (array.T, key[::-1]) if np.isfortran(array) else (array, key)
     if is_the_files:
         return is_unwritten_at(array.filename, array.offset, turned, key, is_data)
-    return ends_in_zeros(turned, key, is_data)
+    return has_unwritten_zeros(turned, key, is_data)
 
 
 def _stored_blocks(file: int, start: int, end: int) -> Iterator[bytes]:

@@ -47,6 +47,7 @@ class Variable:
     is_unwritten: FinderOfUnwritten = nothing_is_unwritten  # This and the next two are those of Described.
     other_files: Sequence[str] = ()
     raw_offset: int | None = None
+    lost_bounds: Sequence[str] = ()  # The dimensions whose cells' bounds are out of reach.
 
     def text(self, *names: str) -> str:
         """The first of these attributes that it has."""

@@ -8,6 +8,8 @@ import functools
 import itertools
 import math
 import struct
+import sys
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import PurePosixPath
@@ -25,6 +27,8 @@ from .variable import Variable
 
 # A field is cut off at a face if it has this many values there, and this share of those that it has two layers within.
 _LEAST_CUT_VALUES, _LEAST_CUT_SHARE = 12, 0.8
+
+_MOST_CHUNKS_LISTED = 65536  # A small slice of a huge archive must not wait for a list of all the rest.
 
 _ZERO_OR_NO_DATA = (
     "its fill value is 0, which is Zarr's default, but which xarray takes for no data. If its zeros mean no data, give "
@@ -174,6 +178,27 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
             if other in chunks and not is_stored(other) and _is_cut_off(is_field, chunks[index], axis, side):
                 return True
     return False
+
+
+def has_lost_chunk(array: Any) -> bool:
+    """In any of its volumes that has been begun. Of those that lack some, it judges the one that lacks the fewest."""
+    counts = [-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True)]
+    if array.ndim < 3 or math.prod(counts) > _MOST_CHUNKS_LISTED:
+        return False
+    if not getattr(array, "shards", None) and array.nchunks_initialized == math.prod(counts):
+        return False
+    is_stored = _finder_of_chunks(array)
+    absent = Counter(index[:-3] for index in np.ndindex(*counts) if not is_stored(index))
+    if not absent or min(absent.values()) == math.prod(counts[-3:]):
+        return False
+    first = [n * side for n, side in zip(absent.most_common()[-1][0], array.chunks, strict=False)]
+    is_marked = "_ARRAY_DIMENSIONS" in array.attrs and array.fill_value != 0
+    key = *first, *(slice(0, n) for n in array.shape[-3:])
+    return _is_unwritten(array, key, lambda fill: bool(np.isfinite(fill)) and not is_marked)
+
+
+def reads_unset_memory() -> bool:
+    return str(getattr(sys.modules.get("zarr"), "__version__", "")).startswith("2.")
 
 
 def require_no_unset_memory(array: Any) -> None:

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import glob
 import math
+import os
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -120,18 +122,34 @@ def _stated_sides(parts: Sequence[Volume]) -> list[int]:
     return []
 
 
-def _require_every_rank(parts: Sequence[Volume]) -> None:
-    """An absent outer layer leaves no gap in space, but mostly one in the files' numbers."""
-    ranks = {int(found[-1]) for part in parts if (found := _RANK.findall(part.path))}
-    are_uneven = len(set(np.diff(sorted({0, *ranks})))) > 1  # It may be that only every fourth rank writes.
-    if len(ranks) == len(parts) and are_uneven and (absent := min({*range(1, len(ranks) + 2)} - ranks)) < max(ranks):
+def _files_named_alike(paths: Sequence[str]) -> set[str]:
+    """Those that exist, and differ from one of these only in a rank's number, or in one in which these differ."""
+    by_text: dict[tuple[str, ...], list[list[str]]] = {}
+    for path in paths:
+        pieces = re.split(r"(\d+|\0)", _RANK.sub(lambda rank: rank[0].removesuffix(rank[1]) + "\0", path))
+        by_text.setdefault(tuple(pieces[::2]), []).append(pieces)
+    found: set[str] = set()
+    for alike in by_text.values():
+        fixed = "".join(same[0] if len(set(same)) == 1 else "\0" for same in zip(*alike, strict=True)).split("\0")
+        pattern = re.compile(r"\d+".join(map(re.escape, fixed)))
+        found.update(filter(pattern.fullmatch, glob.glob("[0-9]*".join(map(glob.escape, fixed)))))
+    return found
+
+
+def _require_every_rank(parts: Sequence[Volume], all_paths: set[str]) -> None:
+    """An absent outer layer leaves no gap in space, but mostly one in the files' numbers, or its files lie beside."""
+    cure = "Give them all, or to load just these, --sparse or sparse=True."
+    ranks = sorted({int(found[-1]) for part in parts if (found := _RANK.findall(part.path))})
+    step = min(np.diff(ranks), default=1)  # It may be that only every fourth rank writes.
+    if len(ranks) == len(parts) and (absent := {*range(ranks[0] % step or step, ranks[-1], step)}.difference(ranks)):
         raise BadVolume(
-            f"the parts beside {parts[0].name} are numbered up to {max(ranks)}, but {absent} is not among them. Give "
-            "them all, or to load just these, --sparse or sparse=True."
+            f"the parts beside {parts[0].name} are numbered up to {ranks[-1]}, but lack {min(absent)}. {cure}"
         )
+    if others := _files_named_alike([os.path.abspath(part.path) for part in parts if part.path]) - all_paths:
+        raise BadVolume(f"{min(others)} is named like the parts beside {parts[0].name}, but is not among them. {cure}")
 
 
-def _joined(parts: Sequence[Volume], layout: Layout) -> Described:
+def _joined(parts: Sequence[Volume], layout: Layout, all_paths: set[str]) -> Described:
     _require_alike(parts)
     first, kept = parts[0].source, parts[0].kept_axes
     sizes = np.array([part.source.shape for part in parts])
@@ -160,8 +178,9 @@ def _joined(parts: Sequence[Volume], layout: Layout) -> Described:
         whole.whole_shape = (first.whole_shape - 2 * ghosts).tolist()
     elif (sides := _stated_sides(parts)) and math.prod(sides) > math.prod(whole.shape[axis] for axis in kept):
         whole.whole_shape = [sides[2 - kept.index(n)] if n in kept else size for n, size in enumerate(whole.shape)]
-    if layout.ranks is None and not parts[0].sparse:
-        _require_every_rank(parts)
+    is_told = first.whole_shape or math.prod(_stated_sides(parts) or [0]) >= math.prod(whole.shape[n] for n in kept)
+    if layout.ranks is None and not parts[0].sparse and not is_told:
+        _require_every_rank(parts, all_paths)
     return whole
 
 
@@ -177,7 +196,7 @@ def joined_moments(parts: Sequence[Volume], layout: Layout, options: dict[str, A
                 "Load each moment by itself with --append."
             )
         moments.setdefault((None if is_one_moment else part.time, part.at), []).append(part)
-    volumes = []
+    volumes, all_paths = [], {os.path.abspath(part.path) for part in parts}
     for moment in moments.values():
         if layout.ranks is not None and len(moment) != math.prod(layout.ranks):
             raise BadVolume(
@@ -185,7 +204,8 @@ def joined_moments(parts: Sequence[Volume], layout: Layout, options: dict[str, A
                 "parts. If several moments state no times, load each by itself with --append."
             )
         options = {**options, "at": moment[0].at}
-        whole, dated = _joined(moment, layout), next((part for part in moment if part.time is not None), moment[0])
+        whole = _joined(moment, layout, all_paths)
+        dated = next((part for part in moment if part.time is not None), moment[0])
         whole.time, whole.time_units = dated.source.time_at(dated.at)
         volumes.append(Volume(whole, **options))
     if isinstance(name := layout.offsets, str):

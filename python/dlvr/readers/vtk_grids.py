@@ -19,7 +19,7 @@ import numpy.typing as npt
 from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along
 from ..metadata.described import Described
-from ..metadata.unwritten import ends_in_zeros, has_unwritten_hole
+from ..metadata.unwritten import has_unwritten_hole, has_unwritten_zeros
 from ..units import is_of_time
 from .vtk_xml import require_plain_numbers
 
@@ -45,6 +45,15 @@ _DAY_OR_HOUR = re.compile(
     r"|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?|[ap]\.?m(?!\d))(?![a-z]|\s*=)",
     re.IGNORECASE,
 )
+_LIKE_A_CLOCK = re.compile(r"time\s*=\s*((?:[01]\d|2[0-3])[0-5]\d(?:[0-5]\d)?)(?![\w:]|\.\d)", re.IGNORECASE)
+_OF_WRITING = re.compile(r"\b(?:date|written|created|saved|generated|exported)\b|\d+([-/])\d\d?\1\d+", re.IGNORECASE)
+
+
+def _doubt_of_time(title: str, time: float | None) -> str:
+    """Where a title tells of a date or of the file's writing, "time=1405" may be five past two."""
+    if not (_OF_WRITING.search(title) and time in [float(it) for it in _LIKE_A_CLOCK.findall(title)]):
+        return ""
+    return f"its title, {title!r}, may give a time of day. Give its time with --times, or times=."
 
 
 def _time_in_title(title: str) -> tuple[float | None, str]:
@@ -95,9 +104,10 @@ def read_legacy_vtk(path: Path) -> dict[str, Described]:
         is_raw = [file.readline() for _ in range(3)][2].strip().upper() == b"BINARY"
     with _checked_text(path) as checked:
         grid = read_grid(reader, checked)
-    time, units = _time_in_title(reader.GetHeader() or "")
+    time, units = _time_in_title(title := reader.GetHeader() or "")
     arrays = arrays_of(grid, time, path if is_raw else None)
-    return {name: replace(array, time_units=units * (array.time == time)) for name, array in arrays.items()}
+    facts: dict[str, Any] = {"time_units": units, "doubt_of_time": "" if units else _doubt_of_time(title, time)}
+    return {name: replace(array, **facts) if array.time == time else array for name, array in arrays.items()}
 
 
 def read_hdf5_vtk(path: Path) -> dict[str, Described]:
@@ -170,7 +180,7 @@ def _is_unwritten(path: Path, values: Any, key: Any, is_data: Callable[[Any], bo
     words = path.stat().st_size // values.itemsize
     with path.open("rb") as file:
         has_hole = has_unwritten_hole(file.fileno(), 0, [words], values.itemsize, [slice(0, words)])
-    return (has_hole and not values.all()) or ends_in_zeros(values, key, is_data)
+    return (has_hole and not values.all()) or has_unwritten_zeros(values, key, is_data)
 
 
 def arrays_of(grid: Any, time: float | None = None, raw_file: Path | None = None) -> dict[str, Described]:

@@ -148,7 +148,8 @@ bool StoredArray::looks_unfinished() const {
   const uint64_t end = header_bytes_ + static_cast<uint64_t>(layout_.bytes());
   if (has_unwritten_hole(fileno(file_.get()), header_bytes_, end, encoding().type.bytes)) return true;
   const auto read = [this](const IndexBox& part) { return stored_numbers(encoding().type, stored_bytes_of(part)); };
-  return std::ranges::count(encoding().fill_values, 0) == 0 && breaks_off(in_file_order({{}, shape()}).high, read);
+  const Index3 sides = in_file_order({{}, shape()}).high;
+  return std::ranges::count(encoding().fill_values, 0) == 0 && (breaks_off(sides, read) || lacks_a_share(sides, read));
 }
 
 }  // namespace dlvr

@@ -1,0 +1,77 @@
+"""Judges an array of xarray or Dask by the stores and files behind it, since arithmetic can hide a gap altogether."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from ..errors import BadVolume
+from .classic_netcdf import has_hole
+from .described import as_slices, computed
+from .hdf5 import lacks_storage
+from .lost_chunks import in_flat_cubes
+from .source_files import stores_behind, variables_behind, variables_in
+from .unwritten import pieces_in
+from .zarr_store import has_lost_chunk, reads_unset_memory
+
+_INCOMPLETE = (
+    "it may be incomplete: part of {} was never written, or not copied, and xarray and Dask do not say which part they "
+    "read. Use dlvr.open_volume, or if all that this array needs is there, dlvr.Volume(array, sparse=True)."
+)
+_OUT_OF_REACH = (
+    "it may be incomplete: it was read from a store with no fill value, where zarr 2 gives stale memory for a lost "
+    "chunk. Leave it unloaded, so that the store can be checked, or give dlvr.Volume(array, sparse=True)."
+)
+
+
+def has_gap_of_zeros(path: Path, name: str, box: list[slice] | None = None) -> bool:
+    """Whether a NetCDF variable lacks storage, and was not filled. A name with no slash is looked for in any group."""
+    with contextlib.suppress(ImportError, OSError), variables_in(path) as variables:  # Or its values must tell.
+        for number, (its_name, stored, _) in enumerate(variables):
+            if name not in (its_name, stored.name) or stored.ndim < 2 or not stored.size:
+                continue
+            part, is_hdf5 = box or [slice(0, n) for n in stored.shape], hasattr(stored, "attrs")
+            if lacks_storage(path, stored, part) if is_hdf5 else has_hole(path, number, stored, part):
+                return True
+    return False
+
+
+@functools.lru_cache(maxsize=65536)
+def _has_any_gap(path: Path, name: str, modified_ns: int, blocks: int) -> bool:
+    return has_gap_of_zeros(path, name)
+
+
+def _incomplete_source(array: Any) -> str:
+    for path, name in sorted(variables_behind(array)):
+        if _has_any_gap(path, name, (status := path.stat()).st_mtime_ns, getattr(status, "st_blocks", 0)):
+            return f"{name} in {path}"
+    return "its Zarr store" if any(map(has_lost_chunk, stores_behind(array))) else ""
+
+
+def _may_hold_unset_memory(array: Any) -> bool:
+    marks = getattr(array, "encoding", {})
+    if "compressor" not in marks or "_FillValue" in marks | array.attrs:
+        return False
+    return next(stores_behind(getattr(array, "variable", array)), None) is None and reads_unset_memory()
+
+
+def refuse_incomplete_source(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
+    """A FinderOfUnwritten that raises BadVolume itself, so as to name the source."""
+    if _may_hold_unset_memory(array):
+        raise BadVolume(_OUT_OF_REACH)
+    if not (source := _incomplete_source(array)):
+        return False
+    may_hold_it = "dtype" not in getattr(array, "encoding", {})  # Arithmetic drops that.
+    for piece in pieces_in(computed(array), as_slices(key)):
+        flat = np.unique(piece[in_flat_cubes(piece)])
+        if len(flat) == 1 and np.isfinite(flat[0]) and not is_data(flat[0]):  # The user has named the gap's number.
+            return False
+        may_hold_it |= bool(len(flat) or not piece.all() or np.isnan(piece).any())
+    if may_hold_it:
+        raise BadVolume(_INCOMPLETE.format(source))
+    return False
