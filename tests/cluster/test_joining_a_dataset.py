@@ -90,12 +90,21 @@ def test_the_scale_and_the_offset_lead_to_the_stated_units(cluster, ingest, unit
     np.testing.assert_array_equal(read_back(cluster, name), values)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway cannot tell a found factor from a --scale")
 def test_a_converted_run_takes_an_append_that_spells_its_units_otherwise(ingest):
     name = next(NAMES)
     for time, units in enumerate(["kg/m3", "kg m-3"]):
         field().assign_attrs(units=units).to_netcdf(f"{time}.nc")
         assert ingest(name, "--append", "--time", time, "--units", "g/cm3", f"{time}.nc")[0] == 0
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "are_alike"),
+    [("erg/s/cm^2", "erg cm-2 s-1", True), ("m/s", "ms-1", False), ("W/m2 K", "W m-2 K", False), ("g/g", "m/m", False)],
+)
+def test_only_the_same_factors_are_the_same_units(ingest, first, second, are_alike):
+    np.save("a.npy", RAMP)
+    assert ingest(name := next(NAMES), "--append", "--time", 0, "--units", first, "a.npy")[0] == 0
+    assert (ingest(name, "--append", "--time", 1, "--units", second, "a.npy")[0] == 0) == are_alike
 
 
 def test_a_file_never_lands_under_another_time(cluster, ingest):

@@ -40,10 +40,28 @@ void require_same_fields(const Json& has, const Json& wanted) {
   if (!differences.empty()) clash(differences);
 }
 
-// As g/cm3, g/cm^3 and g/cm**3 are.
+// The symbols of a product, with their powers. Nothing for any other text, or for an unclear one such as W/m2 K.
+std::optional<std::multiset<std::pair<std::string, int>>> factors_of(const std::string& units) {
+  static const std::regex factor(R"(([a-zA-Z_]+)(?:(?:\^|\*\*)?\{?(-?\d\d?)\}?)?( */ *| *[*.] *| +|$))");
+  std::multiset<std::pair<std::string, int>> factors;
+  std::smatch found;
+  bool divides = false;
+  for (auto at = units.begin(); at != units.end(); at = found[0].second) {
+    if (!std::regex_search(at, units.end(), found, factor, std::regex_constants::match_continuous)) return std::nullopt;
+    factors.emplace(found[1], (found[2].matched ? std::stoi(found[2]) : 1) * (divides ? -1 : 1));
+    const bool has_slash = found.str(3).find('/') != std::string::npos;
+    if (divides && !has_slash && found[3].length() > 0) return std::nullopt;
+    divides = has_slash;
+  }
+  return factors;
+}
+
+// As g/cm3, g/cm^3, g/cm**3 and g cm-3 are.
 bool are_spelt_alike(const std::string& units, const std::string& others) {
   static const std::regex power(R"(([a-zA-Z])(\^|\*\*))");
-  return std::regex_replace(units, power, "$1") == std::regex_replace(others, power, "$1");
+  const auto factors = factors_of(units);
+  return (factors && factors == factors_of(others)) ||
+         std::regex_replace(units, power, "$1") == std::regex_replace(others, power, "$1");
 }
 
 void require_same_fields(const Dataset& dataset, Dataset wanted) {
