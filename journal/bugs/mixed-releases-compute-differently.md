@@ -11,3 +11,5 @@
 **Cost.** The upgrade is an outage.
 
 **Test.** `test_security.py` refuses `dlvr/4`.
+
+**Restoring.** For the same reason a repeated `derive` cannot restore such blocks of 0.4.0 once all their copies are lost. The catalog already refused the other bits. The message now says why, and to derive under a new name (`test_deriving_again.py`).

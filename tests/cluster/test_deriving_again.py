@@ -38,6 +38,24 @@ def test_a_repeat_restores_blocks_that_have_lost_all_their_copies(cluster, clien
     np.testing.assert_array_equal(client.voxels("twice"), 2 * VALUES)
 
 
+def test_lost_blocks_are_not_restored_with_other_bits_than_an_earlier_release_gave_them(cluster, client):
+    ones, path = np.ones((16, 16, 16), "f4"), "/v1/datasets/ten"
+    client.upload("one", ones, block=16)
+    derived = {"expression": "10**one", "inputs": [cluster.call("GET", "/v1/datasets/one").json()["id"]]}
+    cluster.call(
+        "PUT", path, {"shape": ones.shape, "block": 16, "timesteps": 1, "beside": "one", "field": "10**one", **derived}
+    )
+    assert cluster.call("PUT", f"{path}/timesteps/0/blocks/0", np.nextafter(10 * ones, ones).tobytes()).status < 300
+    for holder in cluster.holders:
+        holder.wipe()
+    for holder in cluster.holders:
+        holder.restart()
+    cluster.wait_until_serving()
+    client.upload("one", ones, block=16)
+    with pytest.raises(dlvr.Refused, match="under a new name"):
+        client.derive("ten", "10**one")
+
+
 def test_a_repeat_does_not_outlive_a_deletion(cluster, client):
     client.derive("twice", "2 * rho")
     client.append("rho", VALUES, first_timestep=1)

@@ -148,9 +148,20 @@ def test_one_voxel_at_a_floor_causes_no_refusal(client, floored):
     assert client.statistics("nickel", where={floored: (0, None)}).count == 16**3
 
 
-@pytest.mark.xfail(strict=True, raises=dlvr.Refused, reason="the gateway cannot bound a weighted pixel's error")
 def test_nor_does_it_in_a_weighted_picture(client, floored):
     assert client.project("nickel", kind="mean", weight=floored).values.min() == pytest.approx(0.5)
+    assert np.nanmin(client.project("nickel", (1, 2, 9), kind="mean", weight=floored).values) == pytest.approx(0.5)
+    assert client.project(floored, kind="mean", weight="nickel").values.min() == pytest.approx(5e-11, rel=1e-6, abs=0)
+
+
+def test_but_it_does_if_the_other_factor_magnifies_it(client, floored):
+    spike = np.ones((16, 16, 16), "f4")
+    spike[3, 4, 5] = 1e35
+    client.upload("spike", spike, beside="nickel")
+    for values, weight in ("spike", floored), (floored, "spike"):
+        for axis in "z", (1, 2, 9):
+            with pytest.raises(dlvr.Refused, match="multiply it by a constant"):
+                client.project(values, axis, kind="mean", weight=weight)
 
 
 def test_a_nearly_uniform_block_of_256_has_nearly_no_deviation(client):

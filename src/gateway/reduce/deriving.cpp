@@ -187,7 +187,14 @@ class Deriver {
       std::memcpy(static_cast<void*>(&*changes.back().summary), &made.summaries()[n * sizeof(Summary)],
                   sizeof(Summary));
     }
-    co_await spread_and_record(context_, target_, writer, std::move(changes));
+    try {
+      co_await spread_and_record(context_, target_, writer, std::move(changes));
+    } catch (const Fault& fault) {
+      if (fault.reason != "other_content") throw;
+      throw Fault(fault.kind, fault.reason,
+                  "its blocks now come out with other bits than were saved, as logarithms and powers do that 0.4.0 or "
+                  "earlier derived. Derive it under a new name, or delete it first.");
+    }
   }
 
   // Nothing if it is saved, and has lost no block.

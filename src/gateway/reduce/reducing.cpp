@@ -192,7 +192,9 @@ class Reducer {
                               const Totals* totals) {
     auto magnitudes = std::exchange(magnitudes_, {});
     const bool is_bright_picture = !totals && !std::exchange(has_faint_pixel_, false);
-    if (is_bright_picture && !has_tiny_threshold(reduction, 0)) magnitudes[0] = {};
+    for (const int factor : {0, static_cast<int>(reduction.weight())}) {
+      if (is_bright_picture && !has_tiny_threshold(reduction, factor)) magnitudes[factor] = {};
+    }
     for (int field = 0; field < std::ssize(fields); ++field)
       require_harmless_underflow(fields[field], magnitudes[field], reduction, field, totals);
   }
@@ -225,7 +227,7 @@ class Reducer {
       wire::Reduction part = part_of(whole, number);
       ColumnTotals totals = co_await pass<ColumnTotals>(part, request_.fields, timestep, missing);
       const auto write = [&] {
-        has_faint_pixel_ |= magnitudes_[0].smallest < FLT_MIN && has_faint_pixel(whole, totals);
+        has_faint_pixel_ |= has_faint_pixel(whole, totals);
         return part_line(whole, part, std::exchange(totals, {}), timestep, request_.wants_binary);
       };
       std::string line = co_await off_loop_if_large(totals.size(), write);
@@ -233,12 +235,24 @@ class Reducer {
     }
   }
 
-  // Whether values below float32's range could change one. Weights may magnify them by any amount.
+  // Whether values below float32's range could change one. Each of a value and its weight magnifies the other's.
   bool has_faint_pixel(const wire::Reduction& picture, const ColumnTotals& totals) const {
+    const Magnitudes values = magnitudes_[0],
+                     weights = picture.has_weight() ? magnitudes_[picture.weight()] : Magnitudes();
+    const double smallest = std::min(values.smallest, weights.smallest);
+    if (smallest >= FLT_MIN) return false;
     const Box volume = geometry().bounds_of(geometry().grid());
-    const double depth = picture.columns().of() == wire::Columns::INTEGRAL ? length(volume.max - volume.min) : 1;
-    const auto is_faint = [depth](double value) { return std::abs(value) < FLT_MIN * depth; };
-    return picture.has_weight() || std::ranges::any_of(totals.values(), is_faint);
+    const wire::Columns& columns = picture.columns();
+    if (!picture.has_weight()) {
+      const double depth = columns.of() == wire::Columns::INTEGRAL ? length(volume.max - volume.min) : 1;
+      return std::ranges::any_of(totals.values(), [depth](double value) { return std::abs(value) < FLT_MIN * depth; });
+    }
+    // A ray adds up lengths, and a column voxels. If nothing has been rounded to 0, a sum of 0 is an empty one.
+    const double least =
+        FLT_MIN * (columns.has_plane() ? length(volume.max - volume.min) : geometry().shape[columns.along()]);
+    const auto [sum, weight] = totals.least_sums(smallest < FLT_TRUE_MIN);
+    if (values.smallest < FLT_MIN && sum < least * weights.largest) return true;
+    return weights.smallest < FLT_MIN && (sum < least * values.largest || weight < least);
   }
 
   // Reads each block once. Adds to `missing` those that it may go without.

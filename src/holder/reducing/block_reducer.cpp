@@ -122,10 +122,10 @@ std::vector<bool> BlockReducer::choose(BlockId block, std::span<const TileSet> i
 }
 
 void BlockReducer::reduce(BlockId block, std::span<const TileSet> inputs, const std::vector<bool>& chosen,
-                          const std::function<void()>& pace) {
+                          const std::function<void()>& pace, bool is_first, bool is_last) {
   const TileGrid& grid = inputs[0].index().grid();
   const IndexBox own = plan_.box.part_in(plan_.geometry, block).voxels;
-  if (patch_) patch_->begin(own);
+  if (patch_ && is_first) patch_->begin(own);
   for (size_t tile = 0, steps = 0; tile < grid.size(); ++tile) {
     const IndexBox voxels = grid.voxels_of(grid.tiles().at(tile)), part = overlap(voxels, own);
     const std::optional<Slots> slots = chosen[tile] ? slots_of(part, inputs, tile) : std::nullopt;
@@ -141,7 +141,7 @@ void BlockReducer::reduce(BlockId block, std::span<const TileSet> inputs, const 
     }
     reduce_tile(voxels, part, *slots);
   }
-  if (patch_) patch_->end();
+  if (patch_ && is_last) patch_->end();
 }
 
 void BlockReducer::derive_fields(const IndexBox& tile) {
@@ -209,7 +209,11 @@ void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const
 
 void BlockReducer::note_magnitudes(const IndexBox& tile, const IndexBox& part, int count) {
   for (size_t field = 0; field < plan_.formulas.size(); ++field) {
-    if (bare_input(plan_.formulas[field])) continue;
+    if (bare_input(plan_.formulas[field])) {
+      if (!patch_ || !plan_.weight) continue;
+      // It was not rounded, but it magnifies the rounding of the other factor.
+      std::copy_n(scratch_->fields[field].data(), count, scratch_->unrounded[field].data());
+    }
     float* mask = scratch_->fields[0].data();
     if (plan_.with_tiny_threshold[field]) {
       mask = scratch_->inputs[0].data();  // Which is no longer needed.
@@ -217,6 +221,7 @@ void BlockReducer::note_magnitudes(const IndexBox& tile, const IndexBox& part, i
       leave_out_around(part, tile, mask);
     }
     magnitudes_[field].include(magnitudes_of(scratch_->unrounded[field].data(), mask, count));
+    if (bare_input(plan_.formulas[field])) magnitudes_[field].smallest = HUGE_VAL;
   }
 }
 

@@ -44,8 +44,9 @@ class BlockReducer {
   std::vector<bool> choose(BlockId block, std::span<const TileSet> inputs) const;
 
   // The inputs hold the chosen tiles whole. `pace` is called about every millisecond. After an exception, drop this.
+  // A block may come in several calls, each with later tiles. The result has the same bits.
   void reduce(BlockId block, std::span<const TileSet> inputs, const std::vector<bool>& chosen,
-              const std::function<void()>& pace);
+              const std::function<void()>& pace, bool is_first = true, bool is_last = true);
   // See wire::Reduced.
   const Magnitudes& magnitudes(int field) const { return magnitudes_[field]; }
   // Call one of these after each block: the second for a projection.

@@ -19,6 +19,9 @@ size_t level_bytes(const ReductionPlan& plan) {
   return sizeof(float) * edge * edge * edge;
 }
 
+// A slab is in memory twice while it is read.
+size_t slabs_for(size_t bytes, size_t room_bytes) { return bytes <= room_bytes ? 1 : 4 * bytes / room_bytes; }
+
 TileSelection whole_tiles(const TileIndex& index, const std::vector<bool>& chosen) {
   TileSelection selection = index.everything();
   for (size_t tile = 0; tile < selection.size(); ++tile) {
@@ -29,14 +32,16 @@ TileSelection whole_tiles(const TileIndex& index, const std::vector<bool>& chose
 
 }  // namespace
 
-LocalBatch::LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buffers, const Pace& pace)
+LocalBatch::LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buffers, const Pace& pace,
+                       size_t room_bytes)
     : order_(std::move(order)),
       plan_(order_.reduction()),
       store_(store),
       buffers_(buffers),
       pace_(pace),
       block_bytes_(level_bytes(plan_)),
-      blocks_per_piece_(std::clamp<size_t>(kPieceBytes / block_bytes_ / plan_.inputs, 1, kMostBlocksPerPiece)) {
+      blocks_per_piece_(std::clamp<size_t>(kPieceBytes / block_bytes_ / plan_.inputs, 1, kMostBlocksPerPiece)),
+      slabs_(slabs_for(plan_.inputs * block_bytes_, room_bytes)) {
   require_wire(std::cmp_equal(order_.fields_size(), plan_.inputs), "list of fields");
   if (!plan_.is_plain) {
     reply_.mutable_largest()->Resize(order_.reduction().ranges_size(), 0);
@@ -150,11 +155,15 @@ void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer
     require_wire(fields.back().index().grid().voxels() == box, "geometry");
   }
   const std::vector<bool> chosen = reducer.choose(block, fields);
-  for (size_t field = 0; field < keys_.size(); ++field) {
-    TileSet& tiles = fields[field];
-    store_.scan_tiles(keys_[field][index], level, whole_tiles(tiles.index(), chosen), tiles, buffers[field], go_on);
+  if (slabs_ > 1) {
+    reduce_in_slabs(index, fields, chosen, reducer);
+  } else {
+    for (size_t field = 0; field < keys_.size(); ++field) {
+      TileSet& tiles = fields[field];
+      store_.scan_tiles(keys_[field][index], level, whole_tiles(tiles.index(), chosen), tiles, buffers[field], go_on);
+    }
+    reducer.reduce(block, fields, chosen, go_on);
   }
-  reducer.reduce(block, fields, chosen, go_on);
 
   const std::scoped_lock lock(mutex_);
   if (plan_.columns) {
@@ -170,6 +179,24 @@ void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer
     reply_.set_smallest(field, std::min(reply_.smallest(field), reducer.magnitudes(field).smallest));
   }
   reply_.add_done(block);
+}
+
+void LocalBatch::reduce_in_slabs(size_t index, std::span<const TileSet> opened, const std::vector<bool>& chosen,
+                                 BlockReducer& reducer) {
+  const Pace go_on = [this] { pace(); };
+  for (size_t slab = 0; slab < slabs_; ++slab) {
+    std::vector<bool> some(chosen.size());
+    for (size_t tile = chosen.size() * slab / slabs_; tile < chosen.size() * (slab + 1) / slabs_; ++tile)
+      some[tile] = chosen[tile];
+    std::vector<TileSet> fields(opened.begin(), opened.end());
+    for (size_t field = 0; field < fields.size(); ++field) {
+      TileSet& tiles = fields[field];
+      const std::vector<TilePiece> pieces = tiles.lacking(whole_tiles(tiles.index(), some));
+      if (!pieces.empty()) store_.read_tiles(keys_[field][index], plan_.box.level, pieces, tiles);
+      pace();
+    }
+    reducer.reduce(keys_[0][index].block, fields, some, go_on, slab == 0, slab + 1 == slabs_);
+  }
 }
 
 void LocalBatch::pace() const {

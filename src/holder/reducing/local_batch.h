@@ -23,11 +23,13 @@ class LocalBatch {
   using Fetched = std::map<std::pair<size_t, BlockId>, std::pair<TileSet, Attachment>>;
 
   // Throws a Fault if the message is malformed.
-  LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buffers, const Pace& pace);
+  LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buffers, const Pace& pace, size_t room_bytes);
 
   size_t pieces() const { return (keys_[0].size() + blocks_per_piece_ - 1) / blocks_per_piece_; }
   size_t block_bytes() const { return block_bytes_; }
-  size_t piece_bytes() const { return blocks_per_piece_ * plan_.inputs * block_bytes_; }
+  size_t piece_bytes() const {
+    return blocks_per_piece_ * plan_.inputs * block_bytes_ / (may_fetch() ? 1 : (slabs_ + 1) / 2);
+  }
   bool may_fetch() const { return !sources_.empty(); }
   // Whether finish() is quick enough for the loop.
   bool is_small() const;
@@ -50,6 +52,8 @@ class LocalBatch {
   std::span<const BlockKey> keys_of(size_t field, size_t piece) const;
   std::unique_ptr<BlockReducer> take_reducer();
   void reduce_block(size_t index, const Fetched& fetched, BlockReducer& reducer, ScanBuffers::ByField& buffers);
+  void reduce_in_slabs(size_t index, std::span<const TileSet> opened, const std::vector<bool>& chosen,
+                       BlockReducer& reducer);
   void pace() const;
 
   const wire::ReduceBlocks order_;
@@ -58,6 +62,7 @@ class LocalBatch {
   ScanBuffers& buffers_;
   const Pace& pace_;
   const size_t block_bytes_, blocks_per_piece_;
+  const size_t slabs_;  // In which a block is read. Several, if one of each field would not fit in the room.
   std::vector<std::vector<BlockKey>> keys_;  // By field.
   std::map<std::pair<size_t, BlockId>, const wire::SourcedBlocks*> sources_;
   std::atomic<bool> is_stopped_ = false, is_full_ = false;

@@ -56,7 +56,8 @@ ReduceService::ReduceService(Node& node, Store& store, Pace pace, std::function<
 Async<Parcel<wire::Reduced>> ReduceService::reduce(Incoming<wire::ReduceBlocks> call) {
   const Time deadline = Clock::now() + std::chrono::milliseconds(call.message.time_ms());
   const Name name{call.from.get(), call.message.id()};
-  const auto batch = std::make_shared<LocalBatch>(std::move(call.message), store_, buffers_, pace_);
+  const auto batch =
+      std::make_shared<LocalBatch>(std::move(call.message), store_, buffers_, pace_, working_bytes(node_.config()));
   drop(name);
   entries_[name] = {call.from, batch};
   if (!threads_) threads_.emplace(std::min(usable_cores(), kMostThreads));
