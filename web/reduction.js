@@ -8,9 +8,13 @@ const LONGEST_MS = 24 * 3600 * 1000;
 /** It takes the place of the dataset on show, which the word "this" also stands for. */
 export const expression = () => input("expression").value.trim().replace(/^this$/, "");
 
+/** Text that is all one name stays as it is, and so does a name in backticks. */
+const expressionOf = (/** @type {string} */ dataset) =>
+  expression().replace(/^[\w.-]+$|`[^`]*`|[\w.]+/g, (word) => (word === "this" ? `\`${dataset}\`` : word));
+
 /** @param {View} view A slice ignores the clip box. */
 export const selectionOf = (view) => ({
-  dataset: expression() || view.dataset,
+  dataset: expressionOf(view.dataset) || view.dataset,
   input_ids: { [view.dataset]: view.dataset_id },
   timestep: view.timestep,
   box: view.slice ? undefined : view.clip,

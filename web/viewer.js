@@ -109,6 +109,7 @@ export class Viewer {
     model.addEventListener("choices", () => this.#timeChoices());
     model.addEventListener("problem", () => verdict.tell(model.problem.text, model.problem.lasts));
     for (const type of ["change", "hashchange"]) addEventListener(type, () => verdict.noteInput(), { capture: true });
+    button("automatic").addEventListener("click", () => verdict.noteInput());
     this.#holders.addEventListener("return", () => {
       const namesNoBlock = stage.frame && harmedByFailures(stage.frame.manifest).length === 0;
       if (verdict.state === "degraded" && namesNoBlock) this.#ask();

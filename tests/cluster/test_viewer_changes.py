@@ -149,6 +149,14 @@ def test_a_refused_input_is_told_in_the_panels_words_until_the_next(browser, clu
     assert not browser["problem"].is_displayed()
 
 
+def test_a_complaint_about_the_range_goes_with_auto(browser, cluster):
+    opened(browser, cluster)
+    browser.set("low", 1e9)
+    wait_for(lambda: "must rise" in browser["problem"].text, "the complaint")
+    browser["automatic"].click()
+    wait_for(lambda: not browser["problem"].is_displayed(), "the complaint to go", timeout_s=30)
+
+
 def test_a_link_that_a_remade_dataset_cannot_show_says_that_it_was_remade(browser, cluster):
     load(cluster, "shorter", RAMP, RAMP)
     opened(browser, cluster, "shorter&timestep=1")
@@ -165,6 +173,14 @@ def test_this_is_the_dataset_on_show(browser, cluster):
     browser["expression"].send_keys("this\n")
     wait_for(lambda: browser["measure-note"].text.startswith(("Exact", "Not measured")), "an answer")
     assert "4,096" in browser["measured"].text
+
+
+def test_this_may_be_part_of_an_expression(browser, cluster):
+    load(cluster, "run-7", 0 * RAMP + 3)
+    opened(browser, cluster, "run-7")
+    browser["expression"].send_keys("this * 41 - 0*this\n")
+    wait_for(lambda: browser["measure-note"].text.startswith(("Exact", "Not measured")), "an answer")
+    assert "123" in browser["measured"].text
 
 
 def test_a_projection_keeps_zero_in_the_middle_and_answers_a_tap(browser, cluster):
