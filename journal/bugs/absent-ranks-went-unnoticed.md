@@ -8,6 +8,8 @@
 
 **Fix.** A box of zeros needs `--sparse` if it is an even share of a field that otherwise varies everywhere. An obstacle that lies anywhere else still loads. A file that is named like the parts and was left out needs it too. Even steps may begin at any of their first numbers, and no numbers are compared if the files state the whole.
 
+**What failed.** Taking any number that differs among the parts for the rank's. The round trip numbers its files on through the moments, and was refused.
+
 **No fix.** If the last ranks' files are gone, the rest are those of a whole, smaller run. To ask every join for its size would refuse all sound ones.
 
 **Cost.** 256 rows of each unchunked array are read once more. A step that fills just half of a channel needs `--sparse`. Shares of over 16 writers a side, and most runs of several absent ones, are not recognised.

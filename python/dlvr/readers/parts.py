@@ -22,6 +22,7 @@ from .mosaic import GHOSTS, Table, joined
 _TOLERANCE = 0.05  # Of a cell. A small part's step is known less well than its place.
 _OF_THE_WHOLE = re.compile(r"dims|(global|domain|total)_?(dims|dimensions|shape|size|cells|grid)", re.IGNORECASE)
 _RANK = re.compile(r"(?<![a-z])(?:cpu|rank|proc|processor|id|h5(?=\.))[-_.=]?(\d+)", re.IGNORECASE)
+_PIECE = re.compile(r"(?<![a-z])(?:part|piece|tile|patch|block)[-_.=]?(\d+)", re.IGNORECASE)
 _HOW_TO_PLACE = (
     "Give --ranks NX,NY,NZ if they are listed with x fastest, or --offsets NAME for the attribute that has each one's "
     "first cell. In Python, those are ranks= and offsets=."
@@ -122,18 +123,23 @@ def _stated_sides(parts: Sequence[Volume]) -> list[int]:
     return []
 
 
-def _files_named_alike(paths: Sequence[str]) -> set[str]:
-    """Those that exist, and differ from one of these only in a rank's number, or in one in which these differ."""
-    by_text: dict[tuple[str, ...], list[list[str]]] = {}
-    for path in paths:
-        pieces = re.split(r"(\d+|\0)", _RANK.sub(lambda rank: rank[0].removesuffix(rank[1]) + "\0", path))
-        by_text.setdefault(tuple(pieces[::2]), []).append(pieces)
-    found: set[str] = set()
-    for alike in by_text.values():
-        fixed = "".join(same[0] if len(set(same)) == 1 else "\0" for same in zip(*alike, strict=True)).split("\0")
-        pattern = re.compile(r"\d+".join(map(re.escape, fixed)))
-        found.update(filter(pattern.fullmatch, glob.glob("[0-9]*".join(map(glob.escape, fixed)))))
-    return found
+def _files_of_all_ranks(paths: Sequence[str]) -> set[str]:
+    """Those that exist, and differ from one of these only in the rank's number. Other numbers may count moments."""
+    for word in _RANK, _PIECE:
+        numbers = {path: found[-1] for path in paths if (found := word.findall(path))}
+        if len(set(numbers.values())) == len(paths):
+            return set().union(*map(_files_matching, {_around(word, *named) for named in numbers.items()}))
+    return set()
+
+
+def _around(word: re.Pattern[str], path: str, number: str) -> tuple[str, ...]:
+    """The number may stand in its folder's name too."""
+    return tuple(word.sub(lambda it: it[0].removesuffix(number) + "\0" if it[1] == number else it[0], path).split("\0"))
+
+
+def _files_matching(around_numbers: Sequence[str]) -> set[str]:
+    pattern = re.compile(r"\d+".join(map(re.escape, around_numbers)))
+    return set(filter(pattern.fullmatch, glob.glob("[0-9]*".join(map(glob.escape, around_numbers)))))
 
 
 def _require_every_rank(parts: Sequence[Volume], all_paths: set[str]) -> None:
@@ -145,7 +151,7 @@ def _require_every_rank(parts: Sequence[Volume], all_paths: set[str]) -> None:
         raise BadVolume(
             f"the parts beside {parts[0].name} are numbered up to {ranks[-1]}, but lack {min(absent)}. {cure}"
         )
-    if others := _files_named_alike([os.path.abspath(part.path) for part in parts if part.path]) - all_paths:
+    if others := _files_of_all_ranks([os.path.abspath(part.path) for part in parts if part.path]) - all_paths:
         raise BadVolume(f"{min(others)} is named like the parts beside {parts[0].name}, but is not among them. {cure}")
 
 
