@@ -8,6 +8,8 @@
 
 **Fix.** The stores and files that an array still refers to are asked instead. Negative shorts under such a range are refused until `--fill` says what they are. An array in memory has no way back to its store, so it needs `origin` if it names `bounds`, and `sparse=True` if zarr 2 read it with no fill value.
 
+**What failed.** Letting an array of an incomplete NetCDF file pass if it holds no zeros. Its test failed now and then, since a chunk that was not filled reads as stale memory.
+
 **No fix.** Twice an unwritten short can be identical to an array that was never in a file, if it has no coordinates. Only refusing every such array would catch it. Arithmetic on Zarr that is already in memory, and stores of over 65,536 chunks, are still judged by their values.
 
 **Cost.** A list of the store's chunks for each timestep, and one more read of a volume if some are absent. A computed array is refused even if the gap lies in a part that it does not read.

@@ -117,7 +117,7 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
 
 
 def lacks_storage(path: Path, array: Any, box: list[slice]) -> bool:
-    """Whether some of the box has none, and reads as zeros. The file may be open as a stream."""
+    """Whether some of the box has none, and no fill value. The file may be open as a stream."""
     if _filling(array) != 0 or array.is_virtual or array.external:
         return False
     if array.chunks:

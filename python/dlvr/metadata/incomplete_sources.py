@@ -29,7 +29,7 @@ _OUT_OF_REACH = (
 )
 
 
-def has_gap_of_zeros(path: Path, name: str, box: list[slice] | None = None) -> bool:
+def has_unfilled_gap(path: Path, name: str, box: list[slice] | None = None) -> bool:
     """Whether a NetCDF variable lacks storage, and was not filled. A name with no slash is looked for in any group."""
     with contextlib.suppress(ImportError, OSError), variables_in(path) as variables:  # Or its values must tell.
         for number, (its_name, stored, _) in enumerate(variables):
@@ -43,14 +43,7 @@ def has_gap_of_zeros(path: Path, name: str, box: list[slice] | None = None) -> b
 
 @functools.lru_cache(maxsize=65536)
 def _has_any_gap(path: Path, name: str, modified_ns: int, blocks: int) -> bool:
-    return has_gap_of_zeros(path, name)
-
-
-def _incomplete_source(array: Any) -> str:
-    for path, name in sorted(variables_behind(array)):
-        if _has_any_gap(path, name, (status := path.stat()).st_mtime_ns, getattr(status, "st_blocks", 0)):
-            return f"{name} in {path}"
-    return "its Zarr store" if any(map(has_lost_chunk, stores_behind(array))) else ""
+    return has_unfilled_gap(path, name)
 
 
 def _may_hold_unset_memory(array: Any) -> bool:
@@ -64,7 +57,10 @@ def refuse_incomplete_source(array: Any, key: Any, is_data: Callable[[Any], bool
     """A FinderOfUnwritten that raises BadVolume itself, so as to name the source."""
     if _may_hold_unset_memory(array):
         raise BadVolume(_OUT_OF_REACH)
-    if not (source := _incomplete_source(array)):
+    for path, name in sorted(variables_behind(array)):  # No value can clear it: an absent chunk reads as stale memory.
+        if _has_any_gap(path, name, (status := path.stat()).st_mtime_ns, status.st_size):
+            raise BadVolume(_INCOMPLETE.format(f"{name} in {path}"))
+    if not any(map(has_lost_chunk, stores_behind(array))):
         return False
     may_hold_it = "dtype" not in getattr(array, "encoding", {})  # Arithmetic drops that.
     for piece in pieces_in(computed(array), as_slices(key)):
@@ -73,5 +69,5 @@ def refuse_incomplete_source(array: Any, key: Any, is_data: Callable[[Any], bool
             return False
         may_hold_it |= bool(len(flat) or not piece.all() or np.isnan(piece).any())
     if may_hold_it:
-        raise BadVolume(_INCOMPLETE.format(source))
+        raise BadVolume(_INCOMPLETE.format("its Zarr store"))
     return False

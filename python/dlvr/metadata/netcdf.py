@@ -15,7 +15,7 @@ from ..errors import BadVolume
 from .classic_netcdf import has_hole, require_whole
 from .default_fill import refuse_default_fill
 from .described import LazyArray, as_slices
-from .incomplete_sources import has_gap_of_zeros, refuse_incomplete_source
+from .incomplete_sources import has_unfilled_gap, refuse_incomplete_source
 from .lost_chunks import may_be_from_zarr, refuse_lost_chunk
 from .source_files import bounds_of, has_lost_bounds
 from .surroundings import Group
@@ -44,7 +44,7 @@ def netcdf_variable(array: Any) -> Variable:
         if root.disk_format != "HDF5":
             return has_hole(path, list(array.group().variables).index(array.name), array, as_slices(key))
         root.sync()  # Its writer may be this very handle.
-        return has_gap_of_zeros(path, f"{variable.group.rstrip('/')}/{array.name}", as_slices(key))
+        return has_unfilled_gap(path, f"{variable.group.rstrip('/')}/{array.name}", as_slices(key))
 
     require_whole(path := Path(array.group().filepath()).absolute())
     variable, root = _netcdf_variable(array), array.group()
