@@ -70,6 +70,7 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
 
     assert [entry["name"] for entry in cluster.call("GET", "/v1/datasets", token=token).json()] == ["partial", "whole"]
     assert cluster.call("GET", "/v1/datasets", token=(tmp_path / "revoked.token").read_text()).status == 401
+    assert ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "recall/format"), "which stops that release's gateways"
     expect_all_blocks(cluster, values)
     expect_true_frame(cluster, token, level=0)
     if release not in WITHOUT_DRAINS:

@@ -49,6 +49,10 @@ inline const std::string kFence = kDirectory + "fence";             // record::F
 inline const std::string kDirector = kDirectory + "director";       // A gateway's name, under a lease.
 inline const std::string kRepair = kDirectory + "repair";           // record::Repair
 
+// In decimal, the format that a gateway must know in order to follow the catalog. It lies among the revocations, where
+// releases that do not look for it fail to read it.
+inline const std::string kFormat = kRevocations + "format", kOwnFormat = "2";
+
 // 0.3.0's marks of an unfinished recovery. A gateway that starts turns them into kRecovering.
 inline const std::string kUnsure = kDirectory + "unsure", kForgetful = kDirectory + "forgetful";
 inline const std::string kUnheard = kDirectory + "unheard";  // record::Unheard

@@ -127,6 +127,10 @@ bool DatasetEntry::is_continued_by(const KeyValue& entry) const {
 
 void Directory::apply(const KeyValue& change) {
   const Revision revision = change.deleted ? 0 : change.revision;
+  if (change.key == keys::kFormat) {
+    if (!change.deleted && change.value != keys::kOwnFormat) throw damaged_record("format " + change.value);
+    return;
+  }
   if (change.key == keys::kEdition) {
     edition = revision;
   } else if (change.key == keys::kRecovered) {

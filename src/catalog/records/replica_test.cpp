@@ -48,6 +48,15 @@ TEST(Replica, KeepsARevokedDatasetOutHoweverLateItsRecordComes) {
   EXPECT_EQ(replica.find(kKey), nullptr);
 }
 
+TEST(Replica, StopsAtALaterFormatAsEarlierReleasesDoAtThisOne) {
+  Replica replica;
+  replica.reset({{keys::kFormat, keys::kOwnFormat, 1}}, 1);
+  EXPECT_TRUE(replica.directory().revocations.empty());
+  EXPECT_THROW(replica.follow({{keys::kFormat, "3", 2}, {keys::kEdition, "", 2}}), Fault);
+  EXPECT_EQ(replica.directory().edition, 0);
+  EXPECT_FALSE(record::Revocation().ParseFromString(keys::kOwnFormat));
+}
+
 TEST(Replica, KeepsTheNewestPageWhateverTheOrder) {
   Replica replica;
   replica.reset({dataset_record(2)}, 5);
