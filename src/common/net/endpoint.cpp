@@ -26,8 +26,9 @@ constexpr Duration kHandshakeTimeout = 20s;
 constexpr size_t kMostUnanswered = 32;
 // A holder that its gateway cannot dial may still be near, behind the same firewall.
 constexpr Duration kHeadStart = 50ms;
-// A firewall may drop a dial in silence.
-constexpr Duration kLastResortAfter = 2500ms;
+// A firewall may drop a dial in silence. It gets half of its time, within these bounds.
+constexpr Duration kEarliestLastResort = 400ms, kLatestLastResort = 2500ms;
+constexpr Duration kRelayPingPause = 1s, kRelayPatience = 3s;
 constexpr Duration kSharedIdle = 60s;
 constexpr Duration kAnonymousIdle = 5min;
 constexpr Duration kSweepPeriod = 20s;
@@ -78,6 +79,7 @@ struct Dial {
   std::shared_ptr<TlsConnection> connection;
   std::string failure = "it did not answer in time";
   bool reading = false;
+  bool is_silent = false;  // Its connection takes no new callers.
   Time last_used = Clock::now();
 
   bool is_over() const { return ended.expiry() <= Clock::now(); }
@@ -254,7 +256,9 @@ struct Endpoint::State {
   }
 
   Async<> run_detour(std::shared_ptr<Dial> dial, wire::Detour detour) {
-    const Time due = Clock::now() + (detour.is_last_resort() ? kLastResortAfter : kHeadStart);
+    const Duration half = (dial->ended.expiry() - Clock::now()) / 2;
+    const Time due = Clock::now() +
+                     (detour.is_last_resort() ? std::clamp(half, kEarliestLastResort, kLatestLastResort) : kHeadStart);
     do co_await sleep_for(kHeadStart);
     while (Clock::now() < due && dial->ways_left > 1 && !dial->is_over());
     if (dial->is_over()) co_return;
@@ -262,7 +266,28 @@ struct Endpoint::State {
       tcp::socket socket = co_await follow(std::move(detour));
       co_await run_dial(dial, std::move(socket), std::string());
     } catch (const std::runtime_error& error) {
-      dial->fail_one_way(error);
+      co_return dial->fail_one_way(error);
+    }
+    if (dial->connection) co_await watch_detour(dial);
+  }
+
+  // TCP vouches only for the leg to a relay, whose kernel answers even while it is stalled or its other leg is dead.
+  // The link may only be full, so calls that are under way keep their own time.
+  static Async<> watch_detour(std::shared_ptr<Dial> dial) {
+    TlsConnection& connection = *dial->connection;
+    const wire::Ping ping;
+    for (; connection.is_open(); co_await sleep_for(kRelayPingPause)) {
+      const Time asked = Clock::now();
+      if (connection.has_calls()) {
+        dial->last_used = asked;
+      } else if (dial->is_silent || asked - dial->last_used > kSharedIdle) {
+        co_return connection.close();
+      }
+      try {
+        if (!dial->is_silent) co_await connection.call<wire::Ping>(ping, Lane::control, kRelayPatience);
+      } catch (const Fault&) {
+        dial->is_silent = connection.last_heard() < asked;
+      }
     }
   }
 
@@ -421,7 +446,7 @@ Async<ConnectionPtr> Endpoint::dial_shared(std::string address, Role role, std::
   // As after a change of address, which TCP would take a quarter of an hour to give up on.
   if (dial && dial->connection && dial->connection->is_open() && dial->connection->is_stuck())
     dial->connection->close();
-  if (!dial || (dial->connection ? !dial->connection->is_open() : dial->is_over())) {
+  if (!dial || dial->is_silent || (dial->connection ? !dial->connection->is_open() : dial->is_over())) {
     dial = state_->begin_dial(address, {name, role}, timeout, detour);
   }
   dial->last_used = Clock::now();

@@ -60,7 +60,7 @@ std::optional<Order> LoanDesk::with_tickets(HolderId borrower, const Order& orde
       if (!bearer || !member || key == keys_.end()) continue;  // It has just gone, and the borrower passes over it.
       lender.name = member->name;
       lender.address = member->address;
-      if (auto detour = detours_.to(lender.id))
+      if (auto detour = lender.of_colours ? detours_.with_last_resort(lender.id) : detours_.to(lender.id))
         lender.detour = std::make_shared<const wire::Detour>(std::move(*detour));
       lender.ticket = make_ticket(key->second, bearer->name, terms_for(*order.subject, task, lender));
     }
