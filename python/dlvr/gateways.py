@@ -313,6 +313,7 @@ class Gateways(ForkSafe):
         hangup, patience_s = Hangup(), patience_for(limit_s)
 
         timings: dict[str, Timing] = {}  # Of each gateway's call, until it is repeated.
+        repeated: list[str] = []
 
         def ask(url: str, timing: Timing, is_repeat: bool = False) -> None:
             idle_s = 0 if is_repeat else LONGEST_IDLE_S
@@ -331,7 +332,18 @@ class Gateways(ForkSafe):
             for url, timing in list(timings.items()):
                 if (since := timing.unheard_since) and time.monotonic() > since + doubt_s:
                     del timings[url]
+                    repeated.append(url)
                     threading.Thread(target=ask, args=(url, Timing(), True), daemon=True).start()
+
+        def begin(url: str) -> None:
+            tried.append(url)
+            timings[url] = Timing()
+            threading.Thread(target=ask, args=(url, timings[url]), daemon=True).start()
+
+        def ask_one_that_is_back() -> None:
+            if url := next((url for url in down if tried.count(url) == 1 and not self.is_silent(url, patience_s)), ""):
+                self.demote(tried[-1])
+                begin(url)
 
         def has_stalled(url: str) -> bool:
             """On a narrow link the probe queues behind the answer."""
@@ -340,6 +352,7 @@ class Gateways(ForkSafe):
 
         tried: list[str] = []
         failures: list[Unreachable | Refused | _FromMemory] = []
+        down: set[str] = set()
         is_suspect = True
         try:
             while True:
@@ -347,19 +360,19 @@ class Gateways(ForkSafe):
                 if is_suspect and untried:
                     if tried:
                         self.demote(tried[-1])
-                    tried.append(untried[0])
-                    timings[tried[-1]] = Timing()
-                    threading.Thread(target=ask, args=(tried[-1], timings[tried[-1]]), daemon=True).start()
-                elif len(failures) == len(tried) + sum(url not in timings for url in tried):
+                    begin(untried[0])
+                elif len(failures) == len(tried) + len(repeated):
                     return _best_of(failures)
                 try:
                     url, outcome = outcomes.get(timeout=patience_s / 2)
                 except queue.Empty:
                     repeat_unheard_calls()
                     has_answer = not all(isinstance(failure, Unreachable) for failure in failures)
-                    is_suspect = bool(untried or has_answer) and has_stalled(tried[-1])
-                    if is_suspect and not untried:
+                    is_suspect = bool(untried or failures) and has_stalled(tried[-1])
+                    if is_suspect and not untried and has_answer:
                         return _best_of([*failures, Unreachable(f"{tried[-1]}: it is silent")])
+                    if is_suspect and not untried:
+                        ask_one_that_is_back()
                     continue
                 if not isinstance(outcome, Unreachable) and not self.have_answered:
                     with contextlib.suppress(Unreachable):
@@ -368,6 +381,7 @@ class Gateways(ForkSafe):
                     isinstance(outcome, Refused) and outcome.lacks_catalog
                 ):
                     failures.append(outcome)
+                    down.add(url)
                 elif isinstance(outcome, bytes):
                     return outcome
                 else:

@@ -242,6 +242,26 @@ def test_a_suggested_limit_allows_for_measuring_the_link(stand_in, monkeypatch, 
     assert int(re.search(r"limit of (\d+) ms", run_dlvr("render", *options, check=False).stderr)[1]) > 16_000
 
 
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_a_call_leaves_the_last_gateway_for_one_that_has_restarted(stand_in, monkeypatch, client):
+    calls, thawed = [], threading.Event()
+
+    def restarting(method, path, body):
+        calls.append(path)
+        return HANG_UP if path == "/v1/datasets" and calls.count(path) == 1 else (200, b"[]")
+
+    def frozen(*call):
+        thawed.wait(100)
+
+    urls = [stand_in(restarting), stand_in(frozen)]
+    monkeypatch.setenv("DLVR_TOKEN", "t")
+    try:
+        dlvr.Client(urls).datasets() if client == "python" else run_dlvr("dataset", "list", "--url", ",".join(urls))
+    finally:
+        thawed.set()
+    assert calls.count("/v1/datasets") == 2
+
+
 def test_python_never_gives_the_frame_of_another_request(stand_in, frame):
     with pytest.raises(dlvr.DlvrError, match="another request"):
         dlvr.Client(stand_in(answering(frame)), "t").render(REQUEST, timestep=1)

@@ -58,9 +58,10 @@ HttpAnswer Client::with_backoff(Duration longest_wait, const std::function<HttpA
 HttpAnswer Client::first_answer(const HttpCall& call, Duration timeout) {
   std::optional<HttpAnswer> last_resort;
   std::optional<Fault> silence;
-  for (size_t tries = 1; tries <= access_.gateways.size(); ++tries) {
+  bool is_one_back = false;  // The last gateway stalled, and one that had failed is well again.
+  for (size_t tries = 1; tries <= access_.gateways.size() + is_one_back; ++tries) {
     std::optional<FailoverWatch> watch;
-    if (tries < access_.gateways.size() || last_resort) watch.emplace(access_, current_);
+    if (access_.gateways.size() > 1) watch.emplace(access_, current_);
     const std::stop_token relieved = watch ? watch->token() : std::stop_token();
     try {
       HttpAnswer answer = connection(current_).call(call, timeout, relieved);
@@ -72,6 +73,7 @@ HttpAnswer Client::first_answer(const HttpCall& call, Duration timeout) {
       current_ = watch && relieved.stop_requested() ? watch->gateway() : (current_ + 1) % access_.gateways.size();
       if (fault.kind != FaultKind::unavailable) throw;
       silence = fault;
+      is_one_back |= tries == access_.gateways.size() && relieved.stop_requested() && !last_resort;
     }
   }
   if (!last_resort) throw Fault(*silence);
