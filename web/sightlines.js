@@ -8,14 +8,30 @@ import { expression, reduce, selectionOf, unitOf } from "./reduction.js";
 const PIXELS = 768;
 const SHADES = 256;
 const COARSEST_LEVEL = 3;
+const MOST_MISFIT = 0.01; // Of each side of the box.
 const LOG_FROM_RATIO = 100;
 const FAINTEST_SHARE = 0.02; // Of the pixels. Rays that graze a corner would add decades to a log scale.
 
 /**
- * What an orthographic lens shows, at the coarsest level whose voxels are no larger than the pixels.
+ * A coarse voxel counts whole or not at all, which can double a thin slab, or lose it.
+ * @param {View} view @param {Dataset} dataset @param {number} level
+ */
+const fitsBox = (view, { shape, origin, spacing }, level) =>
+  shape.every((side, n) => {
+    const { box } = selectionOf(view);
+    const faces = box ? [box.min[n], box.max[n]].map((at) => (at - origin[n]) / spacing[n]) : [0, Infinity];
+    const [fine, coarse] = [1, 2 ** level].map((size) =>
+      faces.map((at) => size * clamp(Math.ceil(at / size - 0.5), 0, Math.ceil(side / size))),
+    );
+    return Math.abs(coarse[0] - fine[0]) + Math.abs(coarse[1] - fine[1]) <= MOST_MISFIT * (fine[1] - fine[0]);
+  });
+
+/**
+ * What an orthographic lens shows, at the coarsest level whose voxels fit the box and are no larger than the pixels.
  * @param {View} view @param {Dataset} dataset @param {string} kind
  */
-function requestFor(view, { shape, spacing }, kind) {
+function requestFor(view, dataset, kind) {
+  const { shape, spacing } = dataset;
   const { azimuth_deg, elevation_deg, zoom, focus } = view.camera;
   const [around, above] = [azimuth_deg, elevation_deg].map((degrees) => (degrees * Math.PI) / 180);
   const at = (/** @type {number} */ rise) => [
@@ -24,7 +40,8 @@ function requestFor(view, { shape, spacing }, kind) {
     Math.sin(rise),
   ];
   const width = Math.hypot(...shape.map((side, n) => side * spacing[n])) / zoom;
-  const level = clamp(Math.floor(Math.log2(width / PIXELS / Math.max(...spacing))), 0, COARSEST_LEVEL);
+  let level = clamp(Math.floor(Math.log2(width / PIXELS / Math.max(...spacing))), 0, COARSEST_LEVEL);
+  while (level > 0 && !fitsBox(view, dataset, level)) level--;
   const plane = { axis: at(above), up: at(above + Math.PI / 2), centre: focus, width, pixels: PIXELS };
   const what = kind === "slice" ? { kind } : { kind: "projection", of: kind };
   return { ...selectionOf(view), ...what, ...plane, level };

@@ -181,7 +181,8 @@ export class Stage {
       dataset = this.#model.datasets.find(({ id }) => id === colour_dataset_id);
     }
     const fits = axis && view && axis.fits(view.transfer);
-    byId("colour-bar").hidden = !fits || !dataset;
+    const hasOwnColours = !view?.slice && !view?.colour_by && view?.surfaces?.some((surface) => "colour" in surface);
+    byId("colour-bar").hidden = !fits || !dataset || Boolean(hasOwnColours);
     if (!axis || !view || !fits || !dataset) return;
     byId("colour-bar-title").textContent = (dataset.field || "value") + (dataset.units && ` (${dataset.units})`);
     byId("colour-bar-colours").style.background = this.#model.gradient(view, axis);

@@ -51,13 +51,19 @@ def figure(
     ax.set_axis_off()
 
     _annotate(ax, frame, dataset, time=time, scale_bar=scale_bar)
-    if bar:
+    coloured = _surfaces_with_own_colours(frame)
+    if bar and coloured and all(each.get("fill") not in ("above", "below") for each in frame.request["surfaces"]):
+        _draw_swatches(bar, frame.request["surfaces"])
+        labels.label_colour_bar(bar, dataset)
+    elif bar:
         key = "colour_by" if "colour_by" in frame.request else "transfer"
         if key == "colour_by":
             dataset = colour_dataset or {"name": frame.request[key]["dataset"]}
         if (colours := frame.shorthand[key])["scale"] == "symlog":
             linear_width = linear_width or colours["linear_width"]
         _draw_colour_bar(bar, frame.request[key], linear_width)
+        for surface in coloured:  # The rest of the bar is for the faces of cuts.
+            bar.axhline(surface["value"], color=surface["colour"], linewidth=4)
         labels.label_colour_bar(bar, dataset)
     return ax.figure.figure
 
@@ -67,7 +73,8 @@ def labelled(frames: Iterable[Frame], dataset: Json) -> Iterator[Image.Image]:
     from matplotlib.backends.backend_agg import FigureCanvasAgg
 
     def look(frame: Frame) -> object:
-        return frame.request.get("colour_by", frame.request["transfer"]), frame.image.shape
+        surfaces = _surfaces_with_own_colours(frame) and frame.request["surfaces"]
+        return frame.request.get("colour_by", frame.request["transfer"]), surfaces, frame.image.shape
 
     for _, alike in itertools.groupby(frames, look):
         canvas = None
@@ -142,6 +149,29 @@ def _width_in_view(request: Json) -> float:
     distance = math.dist(camera["position"], camera["target"])
     height = camera.get("ortho_height") or 2 * distance * math.tan(math.radians(camera["fov_deg"]) / 2)
     return float(height * request["width"] / request["height"])
+
+
+def _surfaces_with_own_colours(frame: Frame) -> list[Json]:
+    if "colour_by" in frame.request or not frame.request.get("surfaces"):
+        return []
+    both = zip(frame.request["surfaces"], frame.shorthand["surfaces"], strict=True)
+    return [drawn for drawn, asked in both if "colour" in asked]
+
+
+def _draw_swatches(bar: Any, surfaces: list[Json]) -> None:
+    surfaces = sorted(surfaces, key=lambda surface: surface["value"])
+    values = [surface["value"] for surface in surfaces]
+    step = min(np.diff(values), default=0)
+    bar.imshow(
+        np.array([[surface["colour"]] for surface in surfaces], float),
+        origin="lower",
+        aspect="auto",
+        interpolation="nearest",
+    )
+    bar.set(xticks=[], yticks=range(len(values)))
+    bar.set_yticklabels([labels.quantity(value, None, labels.digits_for(value, step)) for value in values])
+    bar.yaxis.tick_right()
+    bar.yaxis.set_label_position("right")
 
 
 def _draw_colour_bar(bar: Any, transfer: Json, linear_width: float | None) -> None:

@@ -45,6 +45,8 @@ class Keyframes:
         first = values[0]
         if all(value == first for value in values):
             return first
+        if path == ("cut", "octant"):  # Its numbers are signs.
+            return values[int(np.argmin(np.abs(np.subtract(self._frames, frame))))]
         if all(isinstance(value, dict) for value in values):
             keys, is_log = sorted(set().union(*values)), is_log or first.get("scale") == "log"
             return {

@@ -70,7 +70,7 @@ class _Binned(Reduced):
         ax = ax or new_figure(figsize=(6.4, 4.8), dpi=150, layout="constrained").add_subplot()
         shown = values[np.isfinite(values)]
         scale = scale or ("log" if shown.size and 0 < shown.min() < shown.max() / 100 else "linear")
-        axes = [(np.array(axis["edges"]), self._label_of(axis)) for axis in self.answer["bins"]]
+        axes = [(_as_drawn(np.array(axis["edges"])), self._label_of(axis)) for axis in self.answer["bins"]]
         if np.ndim(self.timestep):
             if len(axes) == 2:
                 raise ValueError("a figure has room for two axes of bins, or for one and time")
@@ -126,6 +126,11 @@ def _one_or_all(arrays: list[Any]) -> Any:
 
 def _is_geometric(edges: Any) -> bool:
     return len(edges) > 2 and 0 < edges[0] < edges[-1] / 10 and bool(np.allclose(np.diff(np.log(edges), 2), 0))
+
+
+def _as_drawn(edges: Any) -> Any:
+    """On a logarithmic axis, a first bin that reaches to 0 is as wide as the others."""
+    return np.append(edges[1] ** 2 / edges[2], edges[1:]) if edges[0] == 0 and _is_geometric(edges[1:]) else edges
 
 
 def _edges_around(centres: Any) -> Any:

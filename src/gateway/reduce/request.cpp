@@ -281,7 +281,8 @@ wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction
   }
   const double first = bins.is_log ? std::log10(low) : low,
                step = ((bins.is_log ? std::log10(high) : high) - first) / bins.count;
-  axis.add_edges(low);
+  // A cusp may have much of its mass in the voxel at the centre, where no logarithm reaches.
+  axis.add_edges(axis.by() == wire::BinAxis::RADIUS && !bins.range ? 0 : low);
   for (int n = 1; n < bins.count; ++n) axis.add_edges(bins.is_log ? std::pow(10, n * step + first) : n * step + first);
   axis.add_edges(high);
   if (rises(axis.edges()) && (low > 0 || !bins.is_log)) return axis;

@@ -92,10 +92,11 @@ struct GatewayConnection::State {
       co_await http::async_read_some(line->stream(), buffer, parser, asio::use_awaitable);
       silence.cancel();
       while (true) {
-        const size_t last = following > 0 ? following - 1 : text.find('\n', std::exchange(searched, 0));
+        const size_t last = following > 0 ? following - 1 : text.find('\n', searched);
         if (last >= text.size()) break;
         following = on_line(std::string_view(text).substr(0, last + 1));
         text.erase(0, last + 1);
+        searched = 0;
       }
     }
   }
