@@ -13,11 +13,17 @@ EQUAL_SPEEDS = "--slowdown", "4:4"  # Shares follow measured speeds.
 NIGHT_S = 3  # Over twice that.
 
 
-def declare(cluster: Cluster, holders: list[Node], part_time: bool = True) -> None:
+def declare(cluster: Cluster, holders: list[Node], part_time: bool = True, unseen: bool = False) -> None:
+    """A restart can outlast a short grace period, and so cost a holder its copies, unless no gateway sees it."""
+    if unseen:
+        cluster.gateways[0].kill()
     for holder in holders:
         config = re.sub(r"part_time = \w+\n", "", holder.config_file.read_text())
         holder.config_file.write_text(config.replace("[holder]\n", f"[holder]\npart_time = {str(part_time).lower()}\n"))
         holder.restart()
+    if unseen:
+        wait_for(lambda: all(holder.metrics() for holder in holders), "their start")
+        cluster.gateways[0].restart()
     wait_for(lambda: all(entry["part_time"] == part_time for entry in entries(cluster, holders)), "the owners' word")
     cluster.wait_until_serving()
 
@@ -59,7 +65,7 @@ def test_an_owners_word_keeps_blocks_readable_at_night_and_safe_from_two_losses(
     cluster = start_cluster(*GRACE, *EQUAL_SPEEDS)
     noise = Noise(cluster, side=4).put_all()
     leavers = noise.holders(0)
-    declare(cluster, leavers)
+    declare(cluster, leavers, unseen=True)
     wait_for_steady_copies(cluster)
     later = Noise(cluster, name="later").put_all()
     assert all(set(later.holders(block)) != set(leavers) for block in later.blocks)
@@ -114,7 +120,8 @@ def test_a_part_time_holder_is_not_waited_for_for_ever(start_cluster: StartClust
     cluster = start_cluster(*GRACE, "--set", "part_time_grace_s=4")
     noise = Noise(cluster).put_all()
     holder = noise.holders(0)[0]
-    declare(cluster, [holder])
+    declare(cluster, [holder], unseen=True)
+    assert copies_on(cluster, holder) > 0
     left = time.monotonic()
     holder.kill()
     wait_for(lambda: copies_on(cluster, holder) == 0, "its copies to be made again")
