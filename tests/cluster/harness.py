@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import http.client
+import itertools
 import json
 import os
 import re
@@ -25,8 +26,9 @@ Json = dict[str, Any]
 T = TypeVar("T")
 
 DLVR = Path(os.environ.get("DLVR", Path(__file__).parents[2] / "build/bin/dlvr")).absolute()
-# For asking for one view again and again, to see a fault or to make load. A later --set takes this back.
+# For asking for one view again and again, to make load. A later --set takes this back.
 NO_SHARING = "--set", "gateway.recent_frames_mb=0"
+_TINTS = itertools.count(1)
 
 
 def dlvr(*arguments: object, check: bool = True, timeout_s: float = 600) -> subprocess.CompletedProcess[str]:
@@ -44,6 +46,11 @@ def wait_for(condition: Callable[[], T | None], what: str, timeout_s: float = 90
                 return result
         assert time.monotonic() < give_up, f"gave up waiting for {what}"
         time.sleep(pause_s)
+
+
+def afresh(view: Json) -> Json:
+    """The same picture, as a view that no recent frame can stand in for. So the holders must draw it."""
+    return view | {"background": [0, 0, next(_TINTS) * 1e-12]}
 
 
 def manifest_of(png: bytes) -> Json:

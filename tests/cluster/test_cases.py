@@ -20,7 +20,7 @@ import PIL.Image
 import pytest
 import websocket
 
-from harness import Cluster, Json, StartCluster, manifest_of, wait_for
+from harness import Cluster, Json, StartCluster, afresh, manifest_of, wait_for
 
 Array = npt.NDArray[Any]
 
@@ -154,14 +154,13 @@ def test_opacity_follows_unequal_cells(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize(("side", "near", "far"), [(-1, 0, 2), (1, 2, 0)])
-@pytest.mark.no_sharing
 def test_the_nearer_colour_dominates_whoever_answers_first(cluster: Cluster, side: int, near: int, far: int) -> None:
     ingest(cluster, "halves", (np.indices((32, 32, 128))[2] >= 64).astype(np.float32))
     transfer = {"scale": "linear", "unit_length": 64, "points": [[0, 1, 0, 0, 1], [1, 0, 0, 1, 1]]}
     for slow in cluster.holders[::2], cluster.holders[1::2]:
         for holder in cluster.holders:
             cluster.fault("slow", holder, 20 if holder in slow else 1)
-        centre = picture(cluster, face_on("halves", 0, side, (128, 32, 32), transfer=transfer))[32, 32]
+        centre = picture(cluster, afresh(face_on("halves", 0, side, (128, 32, 32), transfer=transfer)))[32, 32]
         assert centre[near] == brightness(1)
         assert centre[far] == pytest.approx(161 / math.e, abs=1.5)
     for holder in cluster.holders:

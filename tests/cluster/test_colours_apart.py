@@ -2,20 +2,17 @@
 
 from __future__ import annotations
 
-import pytest
-
 import dlvr
-from harness import Cluster, Node, StartCluster
+from harness import Cluster, Node, StartCluster, afresh
 from test_cuts_and_surfaces import violations
 from test_derived import loaded
 from test_dialling_out import close_ports
 from test_two_fields import VIEW, homes_of
 
-pytestmark = pytest.mark.no_sharing
-
 
 def draw(cluster: Cluster) -> dlvr.Frame:
-    return dlvr.Frame(cluster.call("POST", "/v1/frames", {"dataset": "density", "colour_by": "speed"} | VIEW).body)
+    request = afresh({"dataset": "density", "colour_by": "speed"} | VIEW)
+    return dlvr.Frame(cluster.call("POST", "/v1/frames", request).body)
 
 
 def blamed_for(block: int, frame: dlvr.Frame, cluster: Cluster) -> set[Node]:

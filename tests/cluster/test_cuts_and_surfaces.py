@@ -98,7 +98,8 @@ def test_only_a_filled_surface_shows_the_field_on_the_cut(client):
 
 def test_blocks_that_cannot_show_are_not_listed(client):
     def listed(**figure):
-        return set(client.render("radius", width=256, transfer=FOG, **figure).manifest["blocks"]["id"])
+        frame = client.render("radius", width=256, limit_ms=20_000, transfer=FOG, **figure)
+        return set(frame.manifest["blocks"]["id"])
 
     def blocks(*indices):
         return {x + 4 * y + 16 * z for x in indices for y in indices for z in indices}

@@ -16,8 +16,6 @@ from uploads import Noise, block_bytes_on, in_parallel, is_saved, status_of
 BLOCK = 21
 CHECKSUM_BYTES = 13
 
-pytestmark = pytest.mark.no_sharing
-
 
 def set_aside_on(holder: Node) -> float:
     return holder.metrics()['dlvr_stored_bytes{kind="set_aside"}']
@@ -49,7 +47,7 @@ def ranking_of(noise: Noise, gateway: int = 0) -> Json:
     rankings: list[Json] = []
 
     def is_fine() -> bool:
-        answer = noise.frame(gateway)
+        answer = noise.fresh_frame(gateway)
         assert answer.status == 200, answer
         manifest = manifest_of(answer.body)
         levels = set(manifest["blocks"].pop("level"))

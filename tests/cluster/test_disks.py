@@ -9,7 +9,7 @@ import numpy as np
 import numpy.typing as npt
 import pytest
 
-from harness import Cluster, Json, Node, StartCluster, manifest_of, wait_for
+from harness import Cluster, Json, Node, StartCluster, afresh, manifest_of, wait_for
 
 Volume = npt.NDArray[np.float32]
 
@@ -17,8 +17,6 @@ BLOCK = 16
 GRID = (9, 3, 2)  # Long enough for all three tiers of regions.
 BLOCKS = list(itertools.product(*map(range, reversed(GRID))))  # (z, y, x), in order of id.
 BLOCK_PATH = "/v1/datasets/rot/timesteps/0/blocks/{}"
-
-pytestmark = pytest.mark.no_sharing
 
 
 def volume(seed: int) -> Volume:
@@ -56,7 +54,7 @@ def draw(cluster: Cluster) -> Path:
         "camera": {"position": [90, -170, 80], "target": [72, 24, 16], "up": [0, 0, 1], "fov_deg": 30},
         "transfer": {"scale": "linear", "unit_length": 32, "points": [[0, 0, 0.2, 1, 0.1], [1, 1, 0.5, 0, 1]]},
     }
-    answer = cluster.call("POST", "/v1/frames", request)
+    answer = cluster.call("POST", "/v1/frames", afresh(request))
     assert answer.status == 200, answer.body
     (cluster.dir / "frame.png").write_bytes(answer.body)
     return cluster.dir / "frame.png"

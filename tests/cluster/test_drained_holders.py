@@ -38,7 +38,7 @@ def test_a_recovery_records_no_holder_whose_whole_drain_it_has_missed(start_clus
     cluster.back_up(cluster.dir / "old.db")
     noise = Noise(cluster, side=6).put_all()
     cluster.up("--holders", 4)
-    cluster.fault("slow", slow, 400)
+    cluster.fault("slow", slow, 1000)
     cluster.gateways[0].kill()
     cluster.restore(cluster.dir / "old.db")
     for node in cluster.catalog + cluster.gateways:

@@ -20,7 +20,6 @@ T = TypeVar("T")
 LIMIT_MS = 4000
 pytestmark = [
     pytest.mark.timed,
-    pytest.mark.no_sharing,
     pytest.mark.parametrize("fault", ["cut", "pause"]),
     pytest.mark.filterwarnings("error::dlvr.MissingBlocksWarning"),
 ]

@@ -11,8 +11,6 @@ from harness import Cluster, StartCluster, etcdctl, wait_for
 from member_proxy import proxies_for
 from uploads import Noise, block_bytes_on, is_saved, status_of
 
-pytestmark = pytest.mark.no_sharing
-
 
 def test_frames_and_reads_go_on_while_the_whole_catalog_is_down(start_cluster: StartCluster) -> None:
     cluster = start_cluster(gateways=2)

@@ -13,11 +13,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Json, Node, StartCluster, dlvr, manifest_of, wait_for
+from harness import Cluster, Json, Node, StartCluster, afresh, dlvr, manifest_of, wait_for
 
 VIEW = {"dataset": "nova", "limit_ms": 60_000, "full_detail": True, "width": 256, "height": 256}
-
-pytestmark = pytest.mark.no_sharing
 
 
 @contextlib.contextmanager
@@ -36,7 +34,7 @@ def cpu_ticks(pid: int) -> int:
 
 
 def levels(cluster: Cluster, view: dict[str, object] = VIEW) -> set[int]:
-    answer = cluster.call("POST", "/v1/frames", view)
+    answer = cluster.call("POST", "/v1/frames", afresh(view))
     assert answer.status == 200, answer.body
     return set(manifest_of(answer.body)["blocks"]["level"])
 

@@ -28,6 +28,7 @@ def lose_unsynced_writes(holder: Node) -> None:
 
 
 @pytest.mark.parametrize("cut_after", [1, 40])
+@pytest.mark.on_disk
 def test_a_power_cut_of_all_holders_loses_no_acknowledged_block(start_cluster: StartCluster, cut_after: int) -> None:
     assert REMEMBER_SYNCS.exists(), "run scripts/build all"
     cluster = start_cluster(holders=3)

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import pytest
 import websocket
 
-from harness import Cluster, Json, StartCluster, http_call, manifest_of, wait_for
+from harness import Cluster, Json, StartCluster, afresh, http_call, manifest_of, wait_for
 from promises import Task, broken_promises, check_events, check_time, flaw_of, tasks_logged_by
 from recording import Exchange, Outage, Record
 from traffic import Traffic, run, trouble
@@ -106,17 +106,16 @@ def test_frames_keep_their_promises_when_large_bricks_do_not_fit_the_cache(start
     assert any(0 in frame.fields["blocks"]["level"] for one in record.exchanges for frame in one.frames)
 
 
-@pytest.mark.no_sharing
 def test_the_holders_logs_bear_out_every_event_and_no_forged_one(start_cluster: StartCluster) -> None:
     record = start(start_cluster, "--slowdown", "5:5", *NO_REGIONS)
     homes = [record.cluster.node(name) for name in homes_of(record.cluster, 21)]
     well = next(holder for holder in record.cluster.holders if holder not in homes)
     record.post(VIEW)
     with record.outage("pause", *homes):
-        timed_out = record.post({**VIEW, "limit_ms": 1000})
+        timed_out = record.post(afresh(VIEW) | {"limit_ms": 1000})
     record.cluster.wait_until_serving()
     with record.outage("kill", *homes):
-        failed = record.post(VIEW)
+        failed = record.post(afresh(VIEW))
     assert "timeout" in {event["kind"] for event in events_of(timed_out)}
     assert {event["holder"] for event in events_of(failed)} == {home.id for home in homes}
     assert broken_promises(record, *TRUTH) == []
@@ -142,6 +141,20 @@ def test_a_holders_word_that_it_lacks_blocks_counts_only_once_it_could_be_heard(
     assert flaw_if_cut_off(5, 50) == flaw_if_cut_off(20, 70) == "its holder had said that it lacks them"
 
 
+def test_a_timeout_may_leave_only_the_time_for_a_stall_and_twice_the_delivery(start_cluster: StartCluster) -> None:
+    record = start(start_cluster)
+    exchange, holder = record.post(VIEW | {"limit_ms": 60_000}), record.cluster.holders[0]
+    task = Task(exchange.gateway.id, 0, {"21@3"}, exchange.sent_at, hopeless=False)
+
+    def flaw(ended_ms: int, delivery_ms: int) -> str:
+        event = {"kind": "timeout", "holder": holder.id, "level": 3, "blocks": [21], "sent_ms": 0, "ended_ms": ended_ms}
+        frame = dataclasses.replace(exchange.frames[0], at=exchange.sent_at + (ended_ms + delivery_ms) / 1000)
+        return flaw_of(record, exchange, frame, event, [task])
+
+    assert flaw(59_931, 10) == flaw(59_751, 100) == ""
+    assert flaw(59_929, 10) == flaw(59_749, 100) == "there was time left, and its holder did not decline"
+
+
 def test_a_gateway_that_starts_while_holders_stall_is_on_time_and_names_them(start_cluster: StartCluster) -> None:
     record = start(start_cluster, *NO_REGIONS)
     cluster, homes = record.cluster, homes_of(record.cluster, 21)
@@ -164,10 +177,9 @@ def test_a_gateway_that_has_just_started_blames_no_holder_that_it_has_yet_to_rea
     assert broken_promises(record, *TRUTH) == []
 
 
-@pytest.mark.no_sharing
 def test_a_stalled_catalog_delays_neither_frames_nor_refusals(start_cluster: StartCluster) -> None:
     record = start(start_cluster)
-    cluster, brief = record.cluster, {**VIEW, "limit_ms": 500}
+    cluster, brief = record.cluster, afresh(VIEW) | {"limit_ms": 500}
     cluster.call("PUT", "/v1/datasets/empty", {"shape": [16, 16, 16], "block": 16, "timesteps": 1})
     record.post(VIEW)
     with record.outage("pause", *cluster.catalog), record.user() as user:
@@ -178,7 +190,6 @@ def test_a_stalled_catalog_delays_neither_frames_nor_refusals(start_cluster: Sta
     assert first_ready.frames
 
 
-@pytest.mark.no_sharing
 def test_a_stalled_log_delays_no_frame(start_cluster: StartCluster) -> None:
     record = start(start_cluster)
     (gateway,) = record.cluster.gateways
@@ -191,7 +202,7 @@ def test_a_stalled_log_delays_no_frame(start_cluster: StartCluster) -> None:
         while pipe.write(b"\n"):
             pass
         with record.user() as user:
-            user.send(VIEW)
+            user.send(afresh(VIEW))
     assert list(check_time(record)) == []
     assert user.exchanges[0].frames
 
@@ -209,7 +220,6 @@ def test_a_gateway_that_starts_without_the_catalog_hangs_up_on_users(start_clust
     wait_for(lambda: cluster.call("POST", "/v1/frames", VIEW).status == 200, "a frame")
 
 
-@pytest.mark.no_sharing
 def test_a_slow_client_does_not_get_others_refused(start_cluster: StartCluster) -> None:
     record = start(start_cluster)
     url, large = urlsplit(record.cluster.gateways[0].url), {**VIEW, "width": 1024, "height": 1024}
@@ -219,8 +229,8 @@ def test_a_slow_client_does_not_get_others_refused(start_cluster: StartCluster) 
         protocols = ["dlvr", record.cluster.token]
         slow = websocket.create_connection(f"ws://{url.netloc}/v1/stream", socket=narrow, subprotocols=protocols)
         for seq in range(3):
-            slow.send(json.dumps({**large, "limit_ms": 60_000, "seq": seq}))
+            slow.send(json.dumps({**afresh(large), "limit_ms": 60_000, "seq": seq}))
             time.sleep(1.5)
             while not manifest_of(slow.recv())["final"]:
                 time.sleep(1.5)
-    assert record.cluster.call("POST", "/v1/frames", large).status == 200
+    assert record.cluster.call("POST", "/v1/frames", afresh(large)).status == 200

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 import dlvr
-from harness import Answer, Cluster, StartCluster, http_call, manifest_of, wait_for
+from harness import Answer, Cluster, StartCluster, afresh, http_call, manifest_of, wait_for
 from recording import User
 from test_sessions import holds_on_every_gateway
 from uploads import Noise, in_parallel, meanwhile, move_copies_off, status_of
@@ -81,7 +81,6 @@ def test_a_gateway_without_the_catalog_denies_no_upload_a_name_that_is_in_use_ag
     assert Noise(cluster, side=2, seed=2).put(0, gateway=1) == 503
 
 
-@pytest.mark.no_sharing
 def test_a_gateway_without_the_catalog_hears_of_recalls_and_serves_the_rest(start_cluster: StartCluster) -> None:
     cluster = cluster_with_one_thread_to_the_catalog(start_cluster)
     doomed, kept = saved(cluster, "doomed"), saved(cluster, "kept")
@@ -126,7 +125,6 @@ def test_requests_that_await_a_gateway_meet_what_it_has_missed(
 
 
 @pytest.mark.parametrize("drains_end", [True, False])
-@pytest.mark.no_sharing
 def test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now(
     start_cluster: StartCluster, drains_end: bool
 ) -> None:
@@ -147,7 +145,7 @@ def test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now(
     for holder in leavers:
         holder.kill()
     sleeper.resume()
-    request = noise.request() | {"limit_ms": 60_000}
+    request = afresh(noise.request()) | {"limit_ms": 60_000}
     with ThreadPoolExecutor(1) as pool:
         call = pool.submit(wait_for, lambda: cluster.call("POST", "/v1/frames", request, gateway=1), "an answer")
         wait([call], timeout=0.3)  # So the holders answer before the catalog does.
@@ -189,7 +187,6 @@ def test_a_deletion_that_may_not_hold_everywhere_is_not_acknowledged(start_clust
     assert cluster.call("PUT", "/v1/datasets/second", description).status < 300
 
 
-@pytest.mark.no_sharing
 def test_frames_outlast_the_lease_while_the_catalog_stalls_and_holders_restart(start_cluster: StartCluster) -> None:
     cluster = start_cluster(gateways=2)
     noise = saved(cluster, "noise")
@@ -255,16 +252,16 @@ def test_a_gateway_that_missed_its_retirement_serves_nobody(start_cluster: Start
         cluster.catalog[0].resume()
 
 
-@pytest.mark.no_sharing
 def test_a_gateway_retires_itself_while_its_users_draw(start_cluster: StartCluster) -> None:
     cluster = start_cluster(gateways=2)
     noise = saved(cluster, "noise")
+    view = {"dataset": noise.name, "width": 64, "limit_ms": 20_000}
     first, second = cluster.gateways
     with dlvr.Client.local(cluster.dir) as client, client.stream() as stream:
 
         def draw(_: int) -> None:
-            assert client.render(noise.name, width=64, limit_ms=20_000).final
-            assert list(stream.render(noise.name, width=64, limit_ms=20_000))[-1].final
+            assert client.render(afresh(view)).final
+            assert list(stream.render(afresh(view)))[-1].final
 
         draw(0)
         with meanwhile(draw):

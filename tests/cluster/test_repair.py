@@ -10,8 +10,6 @@ import pytest
 from harness import Cluster, Node, StartCluster, wait_for
 from uploads import Noise, block_bytes_on, copies_on, director_of, is_saved, meanwhile, status_of
 
-pytestmark = pytest.mark.no_sharing
-
 
 def busiest(cluster: Cluster) -> Node:
     return max(cluster.holders, key=block_bytes_on)
@@ -249,7 +247,7 @@ def test_every_holder_is_replaced_under_load(start_cluster: StartCluster) -> Non
 
     def use(turn: int) -> None:
         noise.assert_reads_back([turn % len(noise.blocks)], gateway=turn % 2)
-        assert noise.frame(gateway=turn % 2).status == 200
+        assert noise.fresh_frame(gateway=turn % 2).status == 200
         if turn in fresh.blocks:
             assert is_saved(fresh.put(turn, gateway=turn % 2))
             saved.append(turn)

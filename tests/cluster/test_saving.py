@@ -11,9 +11,8 @@ import pytest
 from harness import Cluster, Node, StartCluster, wait_for
 from uploads import MARGIN, Noise, block_bytes_on, director_of, in_parallel, is_saved, meanwhile, status_of
 
-pytestmark = pytest.mark.no_sharing
 
-
+@pytest.mark.on_disk
 def test_survives_every_pair_of_its_holders(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     noise = Noise(cluster).put_all()
@@ -70,6 +69,7 @@ def all_block_bytes_on(holder: Node) -> float:
     return metrics['dlvr_stored_bytes{kind="blocks"}'] + metrics['dlvr_stored_bytes{kind="set_aside"}']
 
 
+@pytest.mark.on_disk
 def test_one_of_two_racing_uploads_wins_whole(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "orphan_age_s=4", holders=3, gateways=2)
     # A block's coded size depends on its voxels, so each is first saved where it has no rival.
@@ -136,6 +136,7 @@ def start_upload(stage: str, cluster: Cluster, noise: Noise) -> socket.socket:
 
 @pytest.mark.parametrize("victims", ["gateway", "holders", "all"])
 @pytest.mark.parametrize("stage", ["receiving", "on two holders", "on three holders", "recorded"])
+@pytest.mark.on_disk
 def test_a_kill_during_an_upload_leaves_all_or_nothing(start_cluster: StartCluster, stage: str, victims: str) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     noise = Noise(cluster, side=2)
@@ -195,6 +196,7 @@ def test_a_commit_that_clean_up_has_overtaken_is_not_believed(start_cluster: Sta
     assert (answer.status, answer.body) == (200, noise.cut(1)) or (status, answer.status) == (503, 404)
 
 
+@pytest.mark.on_disk
 def test_clean_up_never_takes_a_saved_block(start_cluster: StartCluster) -> None:
     """With no age limit, clean-up goes for every copy that is on its way to the catalog."""
     cluster = start_cluster("--set", "orphan_age_s=0", "--rtt-ms", 100, holders=3, gateways=2)

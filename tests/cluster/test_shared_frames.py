@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Cluster, StartCluster, wait_for
+from harness import Cluster, StartCluster, afresh, wait_for
 from promises import broken_promises, check_manifests, check_pictures
 from recording import Record
 from traffic import trouble
@@ -48,6 +48,14 @@ def test_thirty_users_of_one_view_cost_what_one_does_and_later_ones_nothing(star
     assert effort(cluster) - one == thirty
     assert all(set(each.ending.fields["blocks"]["level"]) == {0} for each in record.exchanges)
     assert broken_promises(record, *TRUTH) == []
+
+
+def test_the_faintest_change_of_a_view_is_drawn_afresh(start_cluster: StartCluster) -> None:
+    """The fault tests rely on this to reach the holders."""
+    record = start(start_cluster)
+    for _ in range(3):
+        before = effort(record.cluster)
+        assert record.post(afresh(VIEW)).frames and effort(record.cluster) > before
 
 
 def test_a_dataset_that_is_made_again_gets_no_old_picture(start_cluster: StartCluster) -> None:

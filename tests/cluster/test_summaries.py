@@ -9,13 +9,11 @@ import numpy as np
 import pytest
 
 from catalog_records import HOMES, SUMMARIES, flip, records
-from harness import Cluster, StartCluster, manifest_of, wait_for
+from harness import Cluster, StartCluster, afresh, manifest_of, wait_for
 from member_proxy import proxies_for
 
 TIMESTEPS = 3
 READY = "dlvr/1/stored/ready/"
-
-pytestmark = pytest.mark.no_sharing
 
 
 def ingest(cluster, seed=1, side=256, timesteps=TIMESTEPS):
@@ -28,7 +26,7 @@ def ingest(cluster, seed=1, side=256, timesteps=TIMESTEPS):
 def scores(cluster):
     def of(timestep):
         request = {"dataset": "d", "timestep": timestep, "width": 64, "limit_ms": 20_000}
-        answer = cluster.call("POST", "/v1/frames", request)
+        answer = cluster.call("POST", "/v1/frames", afresh(request))
         assert answer.status == 200, answer
         blocks = manifest_of(answer.body)["blocks"]
         return blocks["id"], blocks["score"]

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import dlvr
-from harness import wait_for
+from harness import afresh, wait_for
 from promises import broken_promises
 from recording import Record
 from test_borrowing import REQUEST, borrowers_of, load_on_slow_holders
@@ -27,12 +27,11 @@ def homes_of(cluster, name, block):
 
 def assert_whole_and_right(cluster, client, colours):
     for figure in {}, SOLID:
-        frames = list(client.progressive("density", colour_by=colours, **VIEW, **figure))
+        frames = list(client.progressive("density", colour_by=colours, **afresh(VIEW), **figure))
         assert frames[-1].image.std() > 5 and set(frames[-1].manifest["blocks"]["level"]) == {0}
         assert [kind for frame in frames for kind in violations(cluster, frame.png)] == []
 
 
-@pytest.mark.no_sharing
 def test_colours_cross_no_link_if_they_lie_beside_and_are_fetched_if_not(start_cluster):
     cluster = start_cluster("--set", "policy.schedule=borrow:1e9", holders=12)
     client = loaded(cluster, timesteps=2)
@@ -54,7 +53,8 @@ def test_colours_cross_no_link_if_they_lie_beside_and_are_fetched_if_not(start_c
     paused.kill()
     last.kill()
     cluster.wait_until_serving()
-    frame = dlvr.Frame(cluster.call("POST", "/v1/frames", {"dataset": "density", "colour_by": "speed"} | VIEW).body)
+    request = afresh({"dataset": "density", "colour_by": "speed"} | VIEW)
+    frame = dlvr.Frame(cluster.call("POST", "/v1/frames", request).body)
     levels = dict(zip(frame.manifest["blocks"]["id"], frame.manifest["blocks"]["level"], strict=True))
     lost = {each for each in visible if not (homes_of(cluster, "speed", each) and homes_of(cluster, "density", each))}
     assert {each for each in visible if levels[each] != 0} == lost >= {block}

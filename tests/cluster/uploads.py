@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from harness import Answer, Cluster, Json, Node, manifest_of, wait_for
+from harness import Answer, Cluster, Json, Node, afresh, manifest_of, wait_for
 
 MARGIN = 8
 
@@ -69,8 +69,14 @@ class Noise:
     def frame(self, gateway: int = 0) -> Answer:
         return self.cluster.call("POST", "/v1/frames", self.request(), gateway=gateway)
 
+    def fresh_frame(self, gateway: int = 0) -> Answer:
+        return self.cluster.call("POST", "/v1/frames", afresh(self.request()), gateway=gateway)
+
     def draws_whole(self, gateway: int = 0) -> bool:
-        answer = self.frame(gateway)
+        """Both the usual view, for which the gateway may have a recent picture, and one that must be drawn."""
+        return self._is_whole(self.frame(gateway)) and self._is_whole(self.fresh_frame(gateway))
+
+    def _is_whole(self, answer: Answer) -> bool:
         if answer.status != 200:
             return False
         levels = manifest_of(answer.body)["blocks"]["level"]
