@@ -213,6 +213,7 @@ paths:
                   saved: {type: array, items: {type: integer}}
                   lacking_copies: {type: array, items: {type: integer}}
                   unchecked: {type: array, items: {type: integer}}
+                  recovering: {type: boolean, description: More may turn out to be saved.}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/datasets/{name}/timesteps/{timestep}/histogram:
     get:
@@ -749,6 +750,7 @@ components:
         inputs: {type: array, items: {type: string}, description: The ids of that expression's datasets.}
         id: {type: string, readOnly: true}
         ready: {type: array, items: {type: integer}, readOnly: true}
+        recovering: {type: boolean, readOnly: true, description: More timesteps may turn out to be ready.}
     Histogram:
       type: object
       properties:

@@ -29,7 +29,7 @@ from .snapshot import Snapshot
 from .stream import Stream
 from .upload import Progress, Upload, call_patiently, find_dataset, make_room
 from .volume import Sliceable, Volume
-from .voxels import READ_TIMEOUT_S, Triple, Voxels, as_lengths, read_voxels, timestep_path, voxels_meeting
+from .voxels import READ_TIMEOUT_S, Triple, Voxels, all_ready, as_lengths, read_voxels, timestep_path, voxels_meeting
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
@@ -40,7 +40,7 @@ _BRIEF_IDLE_S, _MOST_DIALLING_SHARE = 1.0, 0.25
 
 
 def _first_ready(dataset: Json) -> int:
-    return int(min(dataset["ready"], default=0))
+    return 0 if 0 in dataset["ready"] else min(all_ready(dataset), default=0)
 
 
 class Client(Reductions):

@@ -453,6 +453,8 @@ class Gateways(ForkSafe):
                     self.demote(url)
                 raise
             self._known.add(url)
+            if path == "/v1/datasets" and response.getheader("Dlvr-Recovering"):
+                warnings.warn("the catalog is recovering, so this may lack datasets", FromMemoryWarning, stacklevel=1)
             return _FromMemory(answer) if response.getheader("Dlvr-From-Memory") else answer
 
     def close(self, least_idle_s: float = 0) -> None:

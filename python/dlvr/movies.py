@@ -25,7 +25,7 @@ from .keyframes import Keyframes
 from .palette import with_one_palette
 from .provenance import packed
 from .race import complete_request, stated_keys, with_every_ray
-from .voxels import bounds_of
+from .voxels import all_ready, bounds_of
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
@@ -68,7 +68,7 @@ def _first_look(client: Client, given: Json, keyframes: list[Json | Frame]) -> J
     look = client.resolve(given)
     manifests = (saved_manifest(keyframe) or {"request": keyframe} for keyframe in keyframes)
     named = [manifest["request"].get("timestep", look["timestep"]) for manifest in manifests]
-    steps = [step for step in client.dataset(look["dataset"])["ready"] if min(named) <= step <= max(named)]
+    steps = [step for step in all_ready(client.dataset(look["dataset"])) if min(named) <= step <= max(named)]
     if len(steps) < 2 or "for_timesteps" in given:
         return look
     return client.resolve(given, timestep=look["timestep"], for_timesteps=_sampled(steps))
@@ -107,7 +107,7 @@ def time_sweep(
     Its frames have full detail, unless limit_ms or full_detail is given.
     """
     given = _movie_request(client, request, options)
-    steps = list(client.dataset(given["dataset"])["ready"] if timesteps is None else timesteps)
+    steps = list(all_ready(client.dataset(given["dataset"])) if timesteps is None else timesteps)
     if steps and "timestep" not in given:
         given["for_timesteps"] = _sampled(steps)
     look = client.resolve(given)
@@ -147,7 +147,7 @@ def keyframed(
     if any(look.get("clip") for look in looks.values()):
         whole = {key: list(map(float, corner)) for key, corner in zip(("min", "max"), bounds_of(dataset), strict=True)}
         looks = {number: look | {"clip": look.get("clip") or whole} for number, look in looks.items()}
-    yield from _frames_of(client, {}, Keyframes(looks, dataset["ready"], smooth).requests())
+    yield from _frames_of(client, {}, Keyframes(looks, all_ready(dataset), smooth).requests())
 
 
 def save_movie(

@@ -12,6 +12,7 @@ from urllib.parse import urlencode
 import numpy as np
 import numpy.typing as npt
 
+from .errors import Refused
 from .frame import Json
 from .gateways import Gateways, dataset_path
 from .quantities import in_units
@@ -106,6 +107,14 @@ def _parts(first: Indices, stop: Indices, edge: int) -> Iterator[tuple[Indices, 
     middle = (first // edge + blocks // 2) * edge
     yield from _parts(first, np.where(is_cut, middle, stop), edge)
     yield from _parts(np.where(is_cut, middle, first), stop, edge)
+
+
+def all_ready(dataset: Json) -> list[int]:
+    """Refuses rather than give only some of the ready timesteps."""
+    if dataset.get("recovering"):
+        message = f"the catalog is recovering, and may not know all timesteps of {dataset['name']}: name them"
+        raise Refused({"reason": "not_recovered", "message": message}, 409)
+    return list(dataset["ready"])
 
 
 def timestep_path(name: str, timestep: int, call: str, **query: Any) -> str:

@@ -262,6 +262,15 @@ def test_a_call_leaves_the_last_gateway_for_one_that_has_restarted(stand_in, mon
     assert calls.count("/v1/datasets") == 2
 
 
+def test_no_client_takes_what_a_recovery_has_found_so_far_for_all(cluster, stand_in, monkeypatch):
+    short = cluster.call("GET", "/v1/datasets/nova").json() | {"timesteps": 3, "ready": [2], "recovering": True}
+    url = stand_in(lambda method, path, body: (200, json.dumps(short if path.endswith("/nova") else []).encode()))
+    monkeypatch.setenv("DLVR_TOKEN", "t")
+    with pytest.raises(dlvr.Refused, match="recovering"):
+        dlvr.Client(url).value("nova", (1, 1, 1))
+    assert "recovering" in run_dlvr("value", "--url", url, "--dataset", "nova", "--at", "1,1,1", check=False).stderr
+
+
 def test_python_never_gives_the_frame_of_another_request(stand_in, frame):
     with pytest.raises(dlvr.DlvrError, match="another request"):
         dlvr.Client(stand_in(answering(frame)), "t").render(REQUEST, timestep=1)

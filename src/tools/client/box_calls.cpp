@@ -32,12 +32,21 @@ Json describe(Client& client, const std::string& name) {
   return client.call_json("GET", "/v1/datasets/" + name);
 }
 
+uint32_t first_ready(const Json& description) {
+  const Json& ready = description.at("ready");
+  if (description.value("recovering", false) && (ready.empty() || ready[0] != 0)) {
+    throw Fault(FaultKind::conflict, "not_recovered",
+                "the catalog is recovering, and may not know the first timestep yet: name one, or try later");
+  }
+  return ready.empty() ? 0 : ready[0].get<uint32_t>();
+}
+
 }  // namespace
 
 RemoteTimestep::RemoteTimestep(Client& client, const std::string& name, std::optional<uint32_t> timestep)
     : description(describe(client, name)),
       geometry(dataset_from_json(name, description).geometry),
-      timestep(timestep.value_or(description.at("ready").empty() ? 0 : description["ready"][0].get<uint32_t>())) {}
+      timestep(timestep ? *timestep : first_ready(description)) {}
 
 std::string RemoteTimestep::path(const std::string& call) const {
   return fmt::format("/v1/datasets/{}/timesteps/{}/{}?dataset_id={}", description.at("name").get<std::string>(),
