@@ -102,8 +102,10 @@ def test_a_deletion_at_the_compacted_revision_is_not_missed(start_cluster: Start
     cluster.gateways[0].resume()
     # A token that has gone with no revocation shows a catalog that has gone back.
     wait_for(lambda: "restored" in cluster.gateways[0].log.read_text(), "the token to be missed", timeout_s=30)
-    with pytest.raises(ConnectionError):
-        cluster.call("GET", "/v1/datasets", token=token)
+    answer = wait_for(
+        lambda: (got := cluster.call("GET", "/v1/datasets", token=token)).status != 503 and got, "its word"
+    )
+    assert answer.status == 401
 
 
 def test_a_gateway_that_outlives_a_restore_stops_serving(start_cluster: StartCluster) -> None:

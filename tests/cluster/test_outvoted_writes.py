@@ -73,8 +73,6 @@ def test_a_running_gateway_notices_that_the_catalog_has_forgotten_a_token(start_
     cluster.run("token create", "ada")
     go_back_under_a_stalled_gateway(cluster)
     wait_for(lambda: "restored" in gateway.log.read_text(), "the gateway to notice", timeout_s=30)
-    wait_for(lambda: b"\xff" * 8 in (gateway.dir / "seen-1/revision/revision").read_bytes(), "its note of that")
-    gateway.restart()
     wait_for(lambda: cluster.call("GET", "/v1/user", token=older).status == 401, "tokens to be void", timeout_s=30)
 
 

@@ -31,7 +31,6 @@ def test_a_running_gateway_hides_no_rollback(start_cluster: StartCluster, forgot
     assert not is_saved(other.put(0))
     with contextlib.suppress(OSError):
         assert saved.get(0).status != 404
-    gateway.restart()
     cluster.wait_until_serving()
     await_recovery(cluster)
     assert other.put(0) == 409

@@ -10,6 +10,7 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <fstream>
 #include <thread>
 
 #include "common/base/fault.h"
@@ -74,6 +75,15 @@ pid_t start_detached(const CommandLine& command, const std::filesystem::path& lo
 void replace_process(const CommandLine& command) {
   execvp(command.front().c_str(), to_argv(command).data());
   throw cannot_run(command.front(), std::strerror(errno));
+}
+
+void restart_process() {
+  CommandLine command;
+  std::ifstream words("/proc/self/cmdline");
+  for (std::string word; std::getline(words, word, '\0');) command.push_back(word);
+  close_range(STDERR_FILENO + 1, ~0u, CLOSE_RANGE_CLOEXEC);
+  execv("/proc/self/exe", to_argv(command).data());
+  throw cannot_run("this program again", std::strerror(errno));
 }
 
 std::string output_of(const CommandLine& command, const std::function<bool()>& is_stuck) {

@@ -19,6 +19,9 @@ pid_t start_detached(const CommandLine& command, const std::filesystem::path& lo
 // Becomes that program. Throws a Fault if it cannot.
 [[noreturn]] void replace_process(const CommandLine& command);
 
+// Begins this program anew, with the same arguments and process id, and only its standard streams open.
+[[noreturn]] void restart_process();
+
 // Runs a program to its end, and gives its standard output. If it fails, throws an unavailable Fault with its errors.
 // So it does after killing the program, if `is_stuck` says so, which is asked again and again meanwhile.
 std::string output_of(const CommandLine& command, const std::function<bool()>& is_stuck = {});

@@ -13,6 +13,7 @@
 
 #include "common/base/check.h"
 #include "common/base/fault.h"
+#include "common/node/child.h"
 #include "common/node/loop_meter.h"
 #include "common/node/process.h"
 
@@ -169,9 +170,10 @@ void Node::run() {
     spdlog::default_logger()->flush();
     std::abort();
   }
-  spdlog::info("stopping");
+  spdlog::info(restarts_ ? "restarting" : "stopping");
   for (const auto& last_step : last_steps_) last_step();
   spdlog::default_logger()->flush();
+  if (restarts_) restart_process();
   std::_Exit(0);
 }
 

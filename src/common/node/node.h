@@ -53,6 +53,12 @@ class Node {
   // Adds what to do at SIGTERM or SIGINT, once the loop has stopped for good.
   void on_stop(std::function<void()> last_step) { last_steps_.push_back(std::move(last_step)); }
 
+  // Stops as at SIGTERM, and then runs again in the same process.
+  void restart() {
+    restarts_ = true;
+    loop_.stop();
+  }
+
   // Listens on `listen`, if it has one, and runs the loop on this thread. SIGTERM and SIGINT end the process on
   // the spot, without destructors: a node must survive a crash anyway, so that is its only way to stop.
   [[noreturn]] void run();
@@ -72,6 +78,7 @@ class Node {
   std::unique_ptr<GatewayLines> gateway_lines_;
   Relay relay_{endpoint_, std::bind_front(&Node::summon, this)};
   std::atomic<double> fault_slowdown_ = 1;
+  bool restarts_ = false;
   std::vector<std::function<std::string()>> health_checks_;
   std::vector<std::function<void()>> last_steps_;
 };

@@ -133,6 +133,8 @@ Async<> CatalogMemory::keep_noting(ClusterId catalog) {
     const Directory& directory = context_.catalog.directory();
     if (std::exchange(edition, directory.edition) != directory.edition) note_holders(directory, seen);
     is_written = co_await run_on(disk, write);
+    // After a restore, the operator says when.
+    if (is_written && revision == INT64_MAX && context_.catalog.etcd().was_restored()) context_.node.restart();
   }
 }
 
