@@ -49,6 +49,7 @@ const wire::Detour& Detours::detour_to(const FleetMember& member) {
   wire::DetourTerms terms;
   terms.set_holder(member.id);
   detour.set_gateway(here_.name());
+  detour.set_gateway_address(here_.address());
   detour.set_ticket(make_ticket(tickets_.key(), {}, terms));
   *detour.mutable_relay() = relay && !member.is_dialable ? place_of(*relay) : here_;
   detour.set_is_last_resort(member.is_dialable);

@@ -66,6 +66,14 @@ Async<std::optional<wire::Errand>> answer(std::shared_ptr<TlsStream> stream, std
   co_return co_await hear_errand(*stream);
 }
 
+// That a gateway can dial a relay, or the caller, does not show that others can. But all reach the gateway.
+wire::Detour through_its_gateway(wire::Detour detour) {
+  detour.mutable_relay()->set_name(detour.gateway());
+  detour.mutable_relay()->set_address(detour.gateway_address());
+  detour.set_is_last_resort(true);
+  return detour;
+}
+
 // One try at connecting. It runs by itself, so that those who wait for it can leave on time whatever it is stuck on.
 struct Dial {
   Dial(asio::io_context& loop, Identity expected, Duration timeout)
@@ -229,8 +237,12 @@ struct Endpoint::State {
                                    const wire::Detour* detour = nullptr) {
     auto dial = std::make_shared<Dial>(loop, std::move(expected), timeout);
     dial->io_thread = next_thread();
-    if (detour) spawn(loop, run_detour(dial, *detour));
-    dial->ways_left = detour ? 2 : 1;
+    const auto add_way = [&](wire::Detour way) {
+      ++dial->ways_left;
+      spawn(loop, run_detour(dial, std::move(way)));
+    };
+    if (detour) add_way(*detour);
+    if (detour && !detour->is_last_resort()) add_way(through_its_gateway(*detour));
     spawn(loop, run_dial(dial, tcp::socket(loop_of(dial->io_thread)), std::move(address)));
     return dial;
   }

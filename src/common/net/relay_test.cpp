@@ -109,6 +109,17 @@ TEST_F(RelayTest, TheGatewayRelaysIfNoHolderCan) {
   EXPECT_GT(relay_.relayed_bytes(), 2 * kBulkBytes - kBulkBytes / 10);
 }
 
+TEST_F(RelayTest, TheGatewayRelaysIfOnlyItCanCallTheRelay) {
+  join(false);
+  const Holder& walled = join(false);
+  join(true);
+  const asio::ip::tcp::acceptor silent(gateway_.loop(), {asio::ip::address_v4::loopback(), 0});
+  wire::Source hidden = source(0);
+  hidden.mutable_detour()->mutable_relay()->set_address("127.0.0.1:" + std::to_string(silent.local_endpoint().port()));
+  EXPECT_EQ(run(dial_source(walled.endpoint, hidden, kPatience))->peer().name, "h0");
+  EXPECT_GT(relay_.relayed_bytes(), 0);
+}
+
 TEST_F(RelayTest, ALoaderGainsNoRightsOnTheWay) {
   const Holder& walled = join(false);
   const ConnectionPtr connection = run(dial_source(add_loader(), source(0), kPatience));
