@@ -71,16 +71,12 @@ Fault closed_meanwhile() {
           "the catalog is recovering, so older datasets cannot change: see `dlvr status`, and repeat the call"};
 }
 
-void stamp(DatasetEntry& dataset, const Directory& directory) {
-  const uint64_t now = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
-  dataset.stamp = std::max(dataset.stamp + 1, now);
-  dataset.generation = directory.generation;
-}
+void stamp(DatasetEntry& dataset, const Directory& directory) { ++dataset.stamp.edits[directory.generation]; }
 
-record::Deletion deletion_of(DatasetId dataset, uint64_t stamp) {
+record::Deletion deletion_of(DatasetId dataset, const DatasetStamp& stamp) {
   record::Deletion deletion;
   deletion.set_dataset(dataset);
-  deletion.set_stamp(stamp);
+  *deletion.mutable_stamp() = to_wire(stamp);
   return deletion;
 }
 

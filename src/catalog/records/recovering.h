@@ -2,7 +2,7 @@
 //
 // Each cold start and each restore begins a generation, since the catalog may have gone back then. A write-off counts
 // only in its own. A dataset's stamp rises with each edit, and before it takes its first upload in a generation. A
-// deletion covers only the stamps that it knew, so it can never reach what was saved after it had been forgotten.
+// deletion covers only the edits that it knew, so it can never reach what was saved after it had been forgotten.
 #pragma once
 
 #include "catalog/records/replica.h"
@@ -32,9 +32,9 @@ Fault closed_meanwhile();
 // Whether a closed dataset may have been deleted, and its name given to another.
 inline bool are_names_in_doubt(const Directory& directory) { return directory.is_lost && directory.has_names_in_doubt; }
 
-// For each change to a dataset's record. The clock only lifts the stamp above those that no holder has told of.
+// For each change to a dataset's record.
 void stamp(DatasetEntry& dataset, const Directory& directory);
-record::Deletion deletion_of(DatasetId dataset, uint64_t stamp);
+record::Deletion deletion_of(DatasetId dataset, const DatasetStamp& stamp);
 
 bool is_listed(const Directory& directory, HolderId holder);
 // In any generation, and it has not been listed since.

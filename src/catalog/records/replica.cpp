@@ -38,7 +38,7 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
   }
   return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), record.cluster_edge(),
                                                      entry.value, record.appended(), entry.created, record.family(),
-                                                     record.stamp(), record.generation()});
+                                                     from_wire(record.stamp())});
 }
 
 User decode_user(const std::string& /*hash*/, const KeyValue& entry) {
@@ -112,8 +112,7 @@ std::string DatasetEntry::encode() const {
   record.set_expression(description.expression);
   record.mutable_inputs()->Add(description.inputs.begin(), description.inputs.end());
   record.set_family(family);
-  record.set_stamp(stamp);
-  record.set_generation(generation);
+  if (!stamp.edits.empty()) *record.mutable_stamp() = to_wire(stamp);
   record.set_appended(appended);
   record.set_cluster_edge(cluster_edge);
   return record.SerializeAsString();
@@ -170,7 +169,7 @@ void Directory::apply(const KeyValue& change) {
     repair = parsed<record::Repair>(change);
     repair_revision = revision;
   } else if (const std::optional<DatasetId> dataset = keys::parse_dataset(keys::kDeleted, change.key)) {
-    deleted[*dataset] = parsed<record::Deletion>(change).stamp();
+    deleted[*dataset] = from_wire(parsed<record::Deletion>(change).stamp());
     if (change.deleted) deleted.erase(*dataset);
   } else if (const std::optional<DatasetId> id = keys::parse_dataset(keys::kKept, change.key)) {
     kept[*id] = !change.value.empty();
@@ -259,13 +258,13 @@ bool Replica::is_continued_by(const std::vector<KeyValue>& records) const {
   const auto is_token_known = [&](const auto& user) {
     return later.users.contains(user.first) || later.lost_tokens.contains(user.first);
   };
-  std::map<DatasetId, uint64_t> stamps = later.deleted;
+  std::map<DatasetId, DatasetStamp> stamps = later.deleted;
   for (const auto& [name, dataset] : later.datasets) stamps[dataset->id] = dataset->stamp;
   const auto is_dataset_known = [&](const DatasetPtr& dataset) {
-    return stamps.contains(dataset->id) && stamps.at(dataset->id) >= dataset->stamp;
+    return stamps.contains(dataset->id) && stamps.at(dataset->id).covers(dataset->stamp);
   };
   const auto is_deletion_known = [&](const auto& deletion) {
-    return later.deleted.contains(deletion.first) || stamps[deletion.first] > deletion.second;
+    return later.deleted.contains(deletion.first) || !deletion.second.covers(stamps[deletion.first]);
   };
   return later.edition >= directory_.edition && std::ranges::all_of(directory_.holders, is_holder_kept) &&
          std::ranges::includes(later.lost_tokens, directory_.lost_tokens) &&
@@ -344,7 +343,7 @@ void Replica::forget_revoked() {
     }
     if (!revocation.has_dataset()) continue;
     std::erase_if(directory_.datasets, [&](const auto& entry) {
-      return entry.second->id == revocation.dataset() && entry.second->stamp <= revocation.stamp();
+      return entry.second->id == revocation.dataset() && from_wire(revocation.stamp()).covers(entry.second->stamp);
     });
   }
 }

@@ -10,6 +10,7 @@
 #include "catalog/records/block_table.h"
 #include "common/protocol/admin.h"
 #include "common/protocol/dataset.h"
+#include "common/protocol/stamp.h"
 
 namespace dlvr {
 
@@ -21,11 +22,11 @@ struct DatasetEntry {
   Dataset description;
   DatasetId id = 0;
   int cluster_edge = 1;
-  std::string record;                  // As the catalog has it.
-  uint32_t appended = 0;               // How many of its timesteps were added after its creation.
-  Revision created = 0;                // Under its present name.
-  DatasetId family = 0;                // See families.h. 0 if it was put beside none.
-  uint64_t stamp = 0, generation = 0;  // See recovering.h.
+  std::string record;     // As the catalog has it.
+  uint32_t appended = 0;  // How many of its timesteps were added after its creation.
+  Revision created = 0;   // Under its present name.
+  DatasetId family = 0;   // See families.h. 0 if it was put beside none.
+  DatasetStamp stamp;
 };
 
 using DatasetPtr = std::shared_ptr<const DatasetEntry>;
@@ -38,8 +39,8 @@ struct Directory {
   Revision last_change_of(const std::string& key) const;
 
   std::map<std::string, DatasetPtr> datasets;
-  std::map<DatasetId, uint64_t> deleted;  // With the stamp that each deletion covers. Only these are dropped whole.
-  std::map<DatasetId, bool> kept;         // See keys::kKept. Whether the operator has been told.
+  std::map<DatasetId, DatasetStamp> deleted;  // With the stamp that each deletion covers. Only these are dropped whole.
+  std::map<DatasetId, bool> kept;             // See keys::kKept. Whether the operator has been told.
   std::map<std::string, record::Holder> holders;  // Never removed, so the next id is their number.
   std::map<std::string, User> users;              // By their token's hash.
   std::map<std::string, User> void_users;         // Those older than keys::kTokensVoid, which count as lost.

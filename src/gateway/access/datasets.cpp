@@ -108,7 +108,7 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
     const DatasetPtr latest = dataset ? directory.find(dataset->id) : nullptr;
     if (!latest) return std::nullopt;
     permit.require_for(keys::kDatasets + name, directory);
-    return plan_deletion(directory, deletion_of(latest->id, latest->stamp), txn);
+    return plan_deletion(directory, deletion_of(latest->id, latest->stamp.for_deletion_in(directory.generation)), txn);
   };
   co_await revocations.withdraw(subject_of(name), plan);
   const std::function keepers = [&context, edition = context.catalog.directory().edition] {
@@ -124,8 +124,9 @@ std::optional<record::Revocation> plan_deletion(const Directory& directory, cons
                                                 Txn& txn) {
   const DatasetId id = deletion.dataset();
   const DatasetPtr dataset = directory.find(id);
-  const bool is_known = directory.deleted.contains(id) && directory.deleted.at(id) >= deletion.stamp();
-  if (is_known || (dataset && dataset->stamp > deletion.stamp())) return std::nullopt;
+  const DatasetStamp stamp = from_wire(deletion.stamp());
+  const bool is_known = directory.deleted.contains(id) && directory.deleted.at(id).covers(stamp);
+  if (is_known || (dataset && !stamp.covers(dataset->stamp))) return std::nullopt;
   txn.puts.push_back({keys::of(keys::kDeleted, id), deletion.SerializeAsString()});
   if (!dataset) return std::nullopt;
   txn.deletes.push_back({keys::kDatasets + dataset->description.name});
@@ -134,7 +135,7 @@ std::optional<record::Revocation> plan_deletion(const Directory& directory, cons
   }
   record::Revocation revocation;
   revocation.set_dataset(id);
-  revocation.set_stamp(deletion.stamp());
+  *revocation.mutable_stamp() = deletion.stamp();
   return revocation;
 }
 

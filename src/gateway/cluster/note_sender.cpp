@@ -24,11 +24,11 @@ uint64_t checksum_of(const std::string& text) { return checksum(std::as_bytes(st
 
 template <class Value>
 Value value_or_zero(const google::protobuf::Map<uint64_t, Value>& values, DatasetId dataset) {
-  return values.contains(dataset) ? values.at(dataset) : 0;
+  return values.contains(dataset) ? values.at(dataset) : Value();
 }
 
-bool outlives(const NotedDatasets& noted, DatasetId dataset, uint64_t deletion) {
-  return noted.described.contains(dataset) && noted.described.at(dataset).growth.stamp > deletion;
+bool outlives(const NotedDatasets& noted, DatasetId dataset, const DatasetStamp& deletion) {
+  return noted.described.contains(dataset) && !deletion.covers(noted.described.at(dataset).growth.stamp);
 }
 
 }  // namespace
@@ -46,11 +46,13 @@ Growth growth_of(const DatasetEntry& dataset) {
 
 NotedDatasets NotedDatasets::of(const wire::NotedDatasets& noted) {
   NotedDatasets all{.unreadable = {noted.unreadable().begin(), noted.unreadable().end()}, .has_gaps = noted.has_gaps()};
-  for (const DatasetId dataset : noted.deleted()) all.deleted[dataset] = value_or_zero(noted.stamps(), dataset);
+  for (const DatasetId dataset : noted.deleted())
+    all.deleted[dataset] = from_wire(value_or_zero(noted.stamps(), dataset));
   for (const auto& [dataset, version] : noted.described()) {
-    all.described[dataset] = {{version, value_or_zero(noted.stamps(), dataset), value_or_zero(noted.fills(), dataset)},
-                              value_or_zero(noted.times_digests(), dataset),
-                              value_or_zero(noted.name_checksums(), dataset)};
+    all.described[dataset] = {
+        {version, from_wire(value_or_zero(noted.stamps(), dataset)), value_or_zero(noted.fills(), dataset)},
+        value_or_zero(noted.times_digests(), dataset),
+        value_or_zero(noted.name_checksums(), dataset)};
   }
   return all;
 }
@@ -62,7 +64,7 @@ wire::DatasetNote note_of(const DatasetEntry& dataset) {
   note.set_record(dataset.record);
   note.set_version(dataset.description.timesteps);
   note.set_fills(growth_of(dataset).fills);
-  note.set_stamp(dataset.stamp);
+  *note.mutable_stamp() = to_wire(dataset.stamp);
   note.set_times_digest(times_digest(dataset.description, dataset.description.timesteps));
   return note;
 }
@@ -115,10 +117,10 @@ bool NoteSender::needs(const Noted& noted, const DatasetEntry& dataset) {
   const auto found = noted.described.find(dataset.id);
   // Its deletion is replaced only once a recovery has heard of it.
   if (const auto deletion = noted.deleted.find(dataset.id); deletion != noted.deleted.end())
-    return dataset.stamp > deletion->second && catalog_.directory().kept.contains(dataset.id);
+    return !deletion->second.covers(dataset.stamp) && catalog_.directory().kept.contains(dataset.id);
   if (found == noted.described.end()) return true;
   const Noted::Description& has = found->second;
-  if (has.growth.timesteps > dataset.description.timesteps || has.growth.stamp > dataset.stamp ||
+  if (has.growth.timesteps > dataset.description.timesteps || !dataset.stamp.covers(has.growth.stamp) ||
       has_other_times(has, dataset))
     return false;
   const bool is_renamed = has.name_checksum != 0 && has.name_checksum != checksum_of(dataset.description.name);
@@ -179,7 +181,7 @@ Async<> NoteSender::spare_outliving(HolderId holder, std::set<DatasetId>& delete
   const wire::KeepDatasetNotes no_notes;
   const auto reply = co_await roster_.call<wire::NotedDatasets>(holder, no_notes, Lane::control, kCallTimeout);
   const NotedDatasets noted = NotedDatasets::of(reply.message);
-  const std::map<DatasetId, uint64_t>& deletions = catalog_.directory().deleted;
+  const std::map<DatasetId, DatasetStamp>& deletions = catalog_.directory().deleted;
   std::erase_if(deleted, [&](DatasetId id) {
     return !deletions.contains(id) || noted.unreadable.contains(id) || outlives(noted, id, deletions.at(id));
   });
@@ -203,15 +205,15 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   }
   const size_t most_proofs = proofs_.size() + kSignaturesForEachStep;
   for (const auto& [dataset, stamp] : catalog_.directory().deleted) {
-    const bool is_known = noted.deleted.contains(dataset) && noted.deleted.at(dataset) >= stamp;
+    const bool is_known = noted.deleted.contains(dataset) && noted.deleted.at(dataset).covers(stamp);
     if (is_known || outlives(noted, dataset, stamp) || proofs_.size() == most_proofs || !may_add(dataset)) continue;
-    std::string& proof = proofs_[{dataset, stamp}];
-    if (proof.empty())
-      proof = sign_grant(node_.endpoint().credentials(), deletion_of(dataset, stamp), kSignatureLifetime);
+    const record::Deletion deletion = deletion_of(dataset, stamp);
+    std::string& proof = proofs_[deletion.SerializeAsString()];
+    if (proof.empty()) proof = sign_grant(node_.endpoint().credentials(), deletion, kSignatureLifetime);
     wire::DatasetNote& note = *request.add_notes();
     note.set_id(dataset);
     note.set_deleted(true);
-    note.set_stamp(stamp);
+    *note.mutable_stamp() = deletion.stamp();
     note.set_proof(proof);
   }
   if (is_sound && !request.notes().empty()) request.set_is_sound(true);

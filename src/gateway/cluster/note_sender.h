@@ -15,17 +15,22 @@ uint64_t times_digest(const Dataset& dataset, uint32_t timesteps);
 // How far a dataset's record has got. After a restore, each of two records can be ahead of the other.
 struct Growth {
   bool is_ahead_of(const Growth& other) const {
-    return timesteps > other.timesteps || stamp > other.stamp ||
-           (timesteps == other.timesteps && other.stamp == 0 && fills > other.fills);
+    return timesteps > other.timesteps || !other.stamp.covers(stamp) ||
+           (timesteps == other.timesteps && other.stamp.edits.empty() && fills > other.fills);
   }
-  auto operator<=>(const Growth&) const = default;
+  // Whether a merge of the two takes this one's description.
+  bool prevails_over(const Growth& other) const {
+    return timesteps == other.timesteps ? is_ahead_of(other) && stamp.covers(other.stamp) : timesteps > other.timesteps;
+  }
 
   uint32_t timesteps = 0;
-  uint64_t stamp = 0;
+  DatasetStamp stamp;
   uint32_t fills = 0;
 };
 Growth growth_of(const DatasetEntry& dataset);
-inline Growth growth_of(const wire::DatasetNote& note) { return {note.version(), note.stamp(), note.fills()}; }
+inline Growth growth_of(const wire::DatasetNote& note) {
+  return {note.version(), from_wire(note.stamp()), note.fills()};
+}
 
 // A holder's wire::NotedDatasets.
 struct NotedDatasets {
@@ -37,7 +42,7 @@ struct NotedDatasets {
   static NotedDatasets of(const wire::NotedDatasets& noted);
 
   std::map<DatasetId, Description> described;
-  std::map<DatasetId, uint64_t> deleted;  // With their stamps.
+  std::map<DatasetId, DatasetStamp> deleted;  // With their stamps.
   std::set<DatasetId> unreadable;
   bool has_gaps = false;
 };
@@ -89,8 +94,8 @@ class NoteSender {
   Roster& roster_;
   std::function<bool()> is_sound_;
   bool was_sound_ = false;
-  std::map<std::pair<DatasetId, uint64_t>, std::string> proofs_;  // Of deletions.
-  std::map<HolderId, Noted> noted_;                               // As each holder has said, on its present connection.
+  std::map<std::string, std::string> proofs_;  // By the encoded deletion.
+  std::map<HolderId, Noted> noted_;            // As each holder has said, on its present connection.
   std::map<std::pair<DatasetId, uint32_t>, uint64_t> times_digests_;  // By dataset and version.
   std::string holders_;  // A wire::HolderList without its digest. It is encoded once for all of them.
   uint64_t holders_digest_ = 0;

@@ -76,7 +76,7 @@ Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurve
                                      RecoveryReport& report) {
   DatasetPtr newest = context.catalog.directory().find(id);
   for (const auto& [version, holders] : std::views::reverse(found.described)) {
-    if (newest && version.growth <= growth_of(*newest) &&
+    if (newest && !version.growth.prevails_over(growth_of(*newest)) &&
         version.times_digest == times_digest(newest->description, version.growth.timesteps)) {
       continue;
     }
@@ -87,7 +87,7 @@ Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurve
     const std::optional<uint32_t> parting =
         newest ? first_other_time(newest->description, noted->description) : std::nullopt;
     if (!parting) {
-      if (!newest || growth_of(*noted) > growth_of(*newest)) newest = noted;
+      if (!newest || growth_of(*noted).prevails_over(growth_of(*newest))) newest = noted;
       continue;
     }
     report.warnings.push_back(
@@ -123,7 +123,7 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
   std::vector<wire::DatasetNote> notes;
   for (auto& [id, found] : survey.datasets) {
     const Directory& directory = context.catalog.directory();
-    if (directory.deleted.contains(id) && directory.deleted.at(id) >= found.newest_stamp()) continue;
+    if (directory.deleted.contains(id) && directory.deleted.at(id).covers(found.merged_stamp())) continue;
     const DatasetPtr on_record = directory.find(id);
     if (!on_record && found.described.empty() && found.timesteps.empty()) continue;
     const DatasetPtr newest = co_await newest_description(context, id, found, report);
@@ -132,7 +132,8 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
       continue;
     }
     DatasetEntry merged = *newest;
-    merged.stamp = std::max({newest->stamp, found.newest_stamp(), on_record ? on_record->stamp : 0});
+    merged.stamp.merge(found.merged_stamp());
+    if (on_record) merged.stamp.merge(on_record->stamp);
     if (merged.stamp != newest->stamp) merged.record = merged.encode();
     if (!on_record || growth_of(merged).is_ahead_of(growth_of(*on_record))) notes.push_back(note_of(merged));
   }
@@ -209,10 +210,11 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
     std::string name;
     const std::function plan = [&](const Directory& directory, Txn& txn) {
       permit.require();
-      if (directory.deleted.contains(note.id()) && directory.deleted.at(note.id()) >= note.stamp()) return;
+      const DatasetStamp noted = from_wire(note.stamp());
+      if (directory.deleted.contains(note.id()) && directory.deleted.at(note.id()).covers(noted)) return;
       if (const DatasetPtr shorter = directory.find(note.id())) {
         if (!growth_of(note).is_ahead_of(growth_of(*shorter))) return;
-        if (shorter->stamp > note.stamp() ||
+        if (!noted.covers(shorter->stamp) ||
             first_other_time(shorter->description, dataset_of(note, note.id())->description)) {
           throw Fault(FaultKind::conflict, "dataset_exists", shorter->description.name + " has grown meanwhile");
         }

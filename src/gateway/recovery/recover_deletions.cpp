@@ -14,37 +14,39 @@ namespace {
 
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
-Async<bool> has_signed_note(Context& context, HolderId holder, DatasetId dataset, uint64_t stamp,
+Async<bool> has_signed_note(Context& context, HolderId holder, DatasetId dataset, const DatasetStamp& stamp,
                             RecoveryReport& report) {
   wire::ReadDatasetNote request;
   request.set_id(dataset);
   try {
     const auto reply = co_await context.roster.call<wire::DatasetNote>(holder, request, Lane::bulk, kCallTimeout);
     const auto deletion = GrantChecker(context.node.endpoint()).open<record::Deletion>(reply.message.proof());
-    co_return deletion.dataset() == dataset&& deletion.stamp() == stamp;
+    co_return deletion.dataset() == dataset&& from_wire(deletion.stamp()) == stamp;
   } catch (const Fault& fault) {
     if (fault.kind == FaultKind::unavailable) note_absent(context, holder, report);
     co_return false;
   }
 }
 
-// Checks signatures only until it does.
-Async<bool> deletion_holds(Context& context, DatasetId dataset, const HolderSurvey::OfDataset& found, uint64_t stamp,
-                           RecoveryReport& report) {
+// Gives the deletion's stamp if it holds. Checks signatures only until it does.
+Async<std::optional<DatasetStamp>> prove_deletion(Context& context, DatasetId dataset,
+                                                  const HolderSurvey::OfDataset& found, const DatasetStamp& stamp,
+                                                  RecoveryReport& report) {
   std::vector<HolderId> ids;
   std::vector<DeletionWitness> witnesses;
   for (const auto& [name, holder] : context.catalog.directory().holders) {
     if (holder.drained() || holder.address().empty()) continue;
     const HolderId id = ids.emplace_back(holder.id());
     DeletionWitness& witness = witnesses.emplace_back(context.roster.find(id)->group);
-    if (found.deleted.contains(id)) witness.covers = found.deleted.at(id);
+    if (found.deleted.contains(id)) witness.stamp = found.deleted.at(id);
   }
   for (size_t i = 0; i < ids.size() && judge_deletion(witnesses, stamp) == DeletionVerdict::unproven; ++i) {
-    const std::optional<uint64_t> covers = witnesses[i].covers;
-    if (covers && *covers >= stamp)
-      witnesses[i].is_signed = co_await has_signed_note(context, ids[i], dataset, *covers, report);
+    const std::optional<DatasetStamp> claimed = witnesses[i].stamp;
+    if (claimed && claimed->covers(stamp))
+      witnesses[i].is_signed = co_await has_signed_note(context, ids[i], dataset, *claimed, report);
   }
-  co_return judge_deletion(witnesses, stamp) == DeletionVerdict::holds;
+  if (judge_deletion(witnesses, stamp) != DeletionVerdict::holds) co_return std::nullopt;
+  co_return proven_stamp(witnesses, stamp);
 }
 
 }  // namespace
@@ -68,16 +70,14 @@ Async<> recover_deletions(Context& context, Revocations& revocations, const Perm
                           RecoveryReport& report) {
   for (const auto& [id, found] : survey.datasets) {
     const Directory& now = context.catalog.directory();
-    const bool is_known = now.deleted.contains(id) && now.deleted.at(id) >= found.newest_stamp();
+    DatasetStamp stamp = found.merged_stamp();
+    const bool is_known = now.deleted.contains(id) && now.deleted.at(id).covers(stamp);
     if (found.deleted.empty() || is_known) continue;
     const DatasetPtr dataset = now.find(id);
-    const uint64_t stamp = std::max(found.newest_stamp(), dataset ? dataset->stamp : 0);
-    const bool holds = co_await deletion_holds(context, id, found, stamp, report);
-    if (!holds) continue;
-    // The lowest that a holder claims is one that the proof covers.
-    auto covering =
-        std::views::values(found.deleted) | std::views::filter([&](uint64_t covers) { return covers >= stamp; });
-    const record::Deletion deletion = deletion_of(id, std::ranges::min(covering));
+    if (dataset) stamp.merge(dataset->stamp);
+    const std::optional<DatasetStamp> proven = co_await prove_deletion(context, id, found, stamp, report);
+    if (!proven) continue;
+    const record::Deletion deletion = deletion_of(id, *proven);
     const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) {
       permit.require();
       return plan_deletion(directory, deletion, txn);
@@ -93,16 +93,17 @@ Async<> keep_undeleted(Context& context, HolderSurvey& survey, const RecoveryRep
   for (const auto& [id, found] : survey.datasets) {
     const DatasetPtr dataset = found.deleted.empty() ? nullptr : context.catalog.directory().find(id);
     if (!dataset) continue;
-    const uint64_t covered = std::ranges::max(std::views::values(found.deleted));
+    const bool is_covered = std::ranges::any_of(
+        std::views::values(found.deleted), [&](const DatasetStamp& claimed) { return claimed.covers(dataset->stamp); });
     // An absent holder may yet prove the deletion.
-    if (dataset->stamp <= covered && awaits_some) {
+    if (is_covered && awaits_some) {
       for (const auto& [holder, stamp] : found.deleted) survey.put_off.insert(holder);
     }
     const std::function plan = [&](const Directory& directory, Txn& txn) {
       const DatasetPtr latest = directory.find(dataset->id);
       if (!latest) return;
       if (!directory.kept.contains(latest->id)) txn.puts.push_back({keys::of(keys::kKept, latest->id)});
-      if (latest->stamp != dataset->stamp || latest->stamp > covered || !report.absent_holders.empty()) return;
+      if (latest->stamp != dataset->stamp || !is_covered || !report.absent_holders.empty()) return;
       DatasetEntry edited = *latest;
       stamp(edited, directory);
       txn.puts.push_back({keys::kDatasets + edited.description.name, edited.encode()});

@@ -134,14 +134,14 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
     throw still_recovering("datasets from before that take no uploads", remark());
   const std::function plan = [&](const Directory& now, Txn& txn) {
     const DatasetPtr latest = now.find(dataset->id);
-    if (!latest || latest->generation == now.generation) return;
+    if (!latest || latest->stamp.edits.contains(now.generation)) return;
     if (now.is_lost && is_closed(now, *latest)) throw closed_meanwhile();
     DatasetEntry stamped = *latest;
     stamp(stamped, now);
     txn.puts.push_back({keys::kDatasets + stamped.description.name, stamped.encode()});
     context_.room.claim(txn.puts.back().value.size());
   };
-  if (dataset->generation != directory.generation) co_await context_.catalog.edit(plan);
+  if (!dataset->stamp.edits.contains(directory.generation)) co_await context_.catalog.edit(plan);
 }
 
 Async<> Recovery::require_known_names() {

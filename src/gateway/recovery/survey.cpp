@@ -12,10 +12,10 @@ constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
-uint64_t HolderSurvey::OfDataset::newest_stamp() const {
-  uint64_t newest = 0;
-  for (const auto& [version, holders] : described) newest = std::max(newest, version.growth.stamp);
-  return newest;
+DatasetStamp HolderSurvey::OfDataset::merged_stamp() const {
+  DatasetStamp merged;
+  for (const auto& [version, holders] : described) merged.merge(version.growth.stamp);
+  return merged;
 }
 
 Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
@@ -81,8 +81,11 @@ bool has_newer_datasets(const Directory& directory, const HolderSurvey& survey) 
   return std::ranges::any_of(survey.datasets, [&](const auto& entry) {
     const auto& [id, found] = entry;
     if (!on_record.contains(id))
-      return !directory.deleted.contains(id) || found.newest_stamp() > directory.deleted.at(id);
-    const auto is_ahead = [&](const auto& note) { return note.first.growth.is_ahead_of(on_record.at(entry.first)); };
+      return !directory.deleted.contains(id) || !directory.deleted.at(id).covers(found.merged_stamp());
+    const auto is_ahead = [&](const auto& note) {
+      // Not by its fills, since 0.4.0 counted a repeated one twice.
+      return Growth{note.first.growth.timesteps, note.first.growth.stamp}.is_ahead_of(on_record.at(entry.first));
+    };
     return !found.deleted.empty() || std::ranges::any_of(found.described, is_ahead);
   });
 }

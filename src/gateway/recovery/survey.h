@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "common/protocol/recovery_report.h"
@@ -14,14 +15,16 @@ struct HolderSurvey {
   struct Version {
     Growth growth;
     uint64_t times_digest = 0;
-    auto operator<=>(const Version&) const = default;
+    // Any order will do.
+    auto key() const { return std::tie(growth.timesteps, growth.stamp.edits, growth.fills, times_digest); }
+    bool operator<(const Version& other) const { return key() < other.key(); }
   };
 
   struct OfDataset {
-    uint64_t newest_stamp() const;  // Of any description.
+    DatasetStamp merged_stamp() const;  // Of all descriptions.
 
     std::map<Version, std::vector<HolderId>> described;   // The holders whose notes say so.
-    std::map<HolderId, uint64_t> deleted;                 // With the stamp that each one's note covers.
+    std::map<HolderId, DatasetStamp> deleted;             // With the stamp that each one's note covers.
     std::map<uint32_t, std::vector<HolderId>> timesteps;  // The holders that have blocks of each.
   };
 

@@ -14,15 +14,15 @@ std::string name_of(DatasetId dataset) { return fmt::format("{:016x}{}", dataset
 }  // namespace
 
 DatasetNotes::Outline DatasetNotes::outline_of(const wire::DatasetNote& note) {
-  return {note.deleted(), note.version(),      note.fills(),
-          note.stamp(),   note.times_digest(), checksum(std::as_bytes(std::span(note.name())))};
+  return {note.deleted(),          note.version(),      note.fills(),
+          from_wire(note.stamp()), note.times_digest(), checksum(std::as_bytes(std::span(note.name())))};
 }
 
 bool DatasetNotes::Outline::gives_way_to(const Outline& other) const {
-  if (deleted) return other.stamp > stamp;
-  if (other.deleted) return other.stamp >= stamp;
-  return other.version >= version && other.stamp >= stamp &&
-         (other.version > version || other.stamp > stamp || other.fills > fills ||
+  if (deleted) return !stamp.covers(other.stamp);
+  if (other.deleted) return other.stamp.covers(stamp);
+  return other.version >= version && other.stamp.covers(stamp) &&
+         (other.version > version || other.stamp != stamp || other.fills > fills ||
           other.name_checksum != name_checksum);
 }
 
@@ -62,7 +62,7 @@ wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request) {
   wire::NotedDatasets noted;
   noted.mutable_unreadable()->Add(unread_.begin(), unread_.end());
   for (const auto& [dataset, outline] : outlines_) {
-    if (outline.stamp != 0) (*noted.mutable_stamps())[dataset] = outline.stamp;
+    if (!outline.stamp.edits.empty()) (*noted.mutable_stamps())[dataset] = to_wire(outline.stamp);
     if (outline.deleted) {
       noted.add_deleted(dataset);
       continue;

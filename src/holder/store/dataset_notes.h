@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/protocol/evidence.pb.h"
+#include "common/protocol/stamp.h"
 #include "common/volume/keys.h"
 #include "holder/store/disk.h"
 
@@ -23,7 +24,7 @@ class DatasetNotes {
   bool take_damage() { return has_met_damage_.exchange(false); }
 
   // A description gives way to one that is behind it in nothing, or to a deletion that covers its stamp. A deletion
-  // gives way to any higher stamp. Tries the unreadable notes again.
+  // gives way to any stamp that it does not cover. Tries the unreadable notes again.
   wire::NotedDatasets keep(const wire::KeepDatasetNotes& request);
 
   // Throws a not_found Fault if it has no good note.
@@ -35,7 +36,8 @@ class DatasetNotes {
 
     bool deleted = false;
     uint32_t version = 0, fills = 0;
-    uint64_t stamp = 0, times_digest = 0, name_checksum = 0;
+    DatasetStamp stamp;
+    uint64_t times_digest = 0, name_checksum = 0;
   };
   static Outline outline_of(const wire::DatasetNote& note);
   void load_unread();

@@ -77,9 +77,9 @@ TEST(DatasetNotes, ANewNameReplacesTheSameVersion) {
 TEST(DatasetNotes, ADeletionCoversOnlyTheStampsThatItKnew) {
   FaultyDisk disk;
   DatasetNotes notes(disk);
-  const auto is_deleted_after = [&](bool deleted, uint64_t stamp) {
+  const auto is_deleted_after = [&](bool deleted, uint32_t edits, uint64_t generation = 1) {
     wire::KeepDatasetNotes request = note_of(7, 1, "", deleted);
-    request.mutable_notes(0)->set_stamp(stamp);
+    *request.mutable_notes(0)->mutable_stamp() = to_wire(DatasetStamp{{{generation, edits}}});
     return !notes.keep(request).deleted().empty();
   };
   EXPECT_TRUE(is_deleted_after(true, 5));
@@ -87,6 +87,9 @@ TEST(DatasetNotes, ADeletionCoversOnlyTheStampsThatItKnew) {
   EXPECT_FALSE(is_deleted_after(false, 6));
   EXPECT_FALSE(is_deleted_after(true, 5));
   EXPECT_TRUE(is_deleted_after(true, 6));
+  EXPECT_FALSE(is_deleted_after(false, 1, 2));
+  EXPECT_FALSE(is_deleted_after(false, 1000));
+  EXPECT_FALSE(is_deleted_after(true, 1000));
 }
 
 TEST(DatasetNotes, OneThatCannotBeReadIsNeitherNoneNorReplacedByARecoveringCatalog) {
