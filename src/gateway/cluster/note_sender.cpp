@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/base/hash.h"
 #include "common/net/grant.h"
 #include "common/net/time_slice.h"
+#include "gateway/cluster/newcomers.h"
 
 namespace dlvr {
 namespace {
@@ -13,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTurn = 500ms;
-constexpr Duration kSpreadPatience = 2s, kLookAgain = 100ms;
+constexpr Duration kSpreadPatience = 2s, kIntroductionPatience = 15s, kLookAgain = 100ms;
 constexpr Duration kCallTimeout = 30s, kSignatureLifetime = 24h * 3650;
 constexpr int kNotesForEachCall = 32;
 constexpr size_t kSignaturesForEachStep = 4;  // Each takes a millisecond of the loop.
@@ -94,6 +96,7 @@ void NoteSender::follow_directory() {
     holder.set_address(record.address());
     holder.set_draining(record.draining());
     holder.set_emptying(record.draining() && !is_released(record));
+    holder.set_newcomer(record.newcomer());
     one.AppendToString(&holders_);
   }
   holders_digest_ = checksum_of(holders_);
@@ -268,6 +271,54 @@ Async<> NoteSender::update(HolderId holder) {
   updated_.notify_all();
 }
 
+bool NoteSender::is_known_by(const std::set<HolderId>& holders) const {
+  std::vector<OlderHolder> older;
+  for (const auto& [id, member] : roster_.members()) {
+    if (!member.newcomer && !member.released && !is_written_off(catalog_.directory(), id))
+      older.push_back({member.group, holders.contains(id)});
+  }
+  return is_newcomer_known(older);
+}
+
+bool NoteSender::can_introduce() const {
+  std::set<HolderId> up;
+  for (const auto& [id, member] : roster_.members()) {
+    if (!member.has_failed()) up.insert(id);
+  }
+  return is_known_by(up);
+}
+
+// One try, for as many as a transaction takes.
+Async<> NoteSender::introduce_newcomers() {
+  const Revision edition = catalog_.directory().edition;
+  const size_t listed = catalog_.directory().holders.size();
+  co_await spread();
+  if (!is_known_by(holders_with(edition))) co_return co_await sleep_for(kLookAgain);
+  const std::function plan = [listed](const Directory& directory, Txn& txn) {
+    for (auto [name, holder] : directory.holders) {
+      if (!holder.newcomer() || holder.id() >= listed || txn.puts.size() == kMaxTxnOperations - 2) continue;
+      holder.set_newcomer(false);
+      txn.puts.push_back({keys::kHolders + name, holder.SerializeAsString()});
+    }
+  };
+  co_await catalog_.edit(plan);
+  co_await spread();
+}
+
+Async<> NoteSender::introduce(HolderId holder) {
+  const std::function attempt = [this] { return introduce_newcomers(); };
+  const Roster::Member* member = roster_.find(holder);
+  for (const Time deadline = Clock::now() + kIntroductionPatience; member && member->newcomer;) {
+    if (!can_introduce() || Clock::now() >= deadline) {
+      throw Fault(FaultKind::unavailable, too_few_holders().reason,
+                  "too few older holders have noted the new holder " + member->link->name +
+                      " for its blocks to outlast a loss of the catalog: start them or write them off (`dlvr recover "
+                      "--write-off`)");
+    }
+    co_await introducing_.run_or_join(0, attempt);
+  }
+}
+
 // After a failure it is left to run().
 Async<> NoteSender::fill_in(HolderId holder, ConnectionPtr connection) {
   const std::function send = [&] { return send_missing(holder); };
@@ -279,6 +330,7 @@ Async<> NoteSender::fill_in(HolderId holder, ConnectionPtr connection) {
         co_await sending_.run_or_join(holder, send);
       }
     }
+    if (is_sound_()) co_await introduce(holder);
   } catch (const Fault& fault) {
     spdlog::debug("filling in a holder's notes: {}", fault.what());
   }
@@ -295,7 +347,15 @@ Async<> NoteSender::await_filled_in(Time deadline) {
 Async<> NoteSender::run(std::function<bool()> is_in_charge) {
   while (true) {
     co_await sleep_for(kTurn);
-    if (is_in_charge()) start_updates();
+    if (!is_in_charge()) continue;
+    start_updates();
+    const auto is_new = [](const auto& entry) { return entry.second.newcomer; };
+    if (!is_sound_() || std::ranges::none_of(roster_.members(), is_new) || !can_introduce()) continue;
+    try {
+      co_await introduce_newcomers();
+    } catch (const Fault& fault) {
+      spdlog::debug("introducing new holders: {}", fault.what());
+    }
   }
 }
 

@@ -65,6 +65,8 @@ class NoteSender {
   Async<bool> spread(bool is_needed = false);
   // Those that lack nothing of this edition of the directory.
   std::set<HolderId> holders_with(Revision edition) const;
+  // Before an upload to this holder is recorded: see newcomers.h. Throws an unavailable Fault if it stays a newcomer.
+  Async<> introduce(HolderId holder);
   // A folder with gaps is no witness after a loss. Every gateway closes them as soon as the catalog is sound.
   bool is_filling_in(HolderId holder) const { return filling_in_.contains(holder) && is_sound_(); }
   Async<> await_filled_in(Time deadline);  // The live holders.
@@ -86,6 +88,9 @@ class NoteSender {
   Async<> send_missing(HolderId holder);
   void start_updates();
   Async<> update(HolderId holder);
+  bool is_known_by(const std::set<HolderId>& holders) const;
+  bool can_introduce() const;
+  Async<> introduce_newcomers();
   Async<> fill_in(HolderId holder, ConnectionPtr connection);
   Async<> run(std::function<bool()> is_in_charge);
 
@@ -100,8 +105,9 @@ class NoteSender {
   std::string holders_;  // A wire::HolderList without its digest. It is encoded once for all of them.
   uint64_t holders_digest_ = 0;
   SingleFlight<HolderId> sending_;
+  SingleFlight<int> introducing_;
   std::set<HolderId> updating_;
-  std::multiset<HolderId> filling_in_;  // Once for each connection on which it may have gaps.
+  std::multiset<HolderId> filling_in_;  // Once for each connection on which it may have gaps, or be a newcomer.
   Signal updated_;
 };
 

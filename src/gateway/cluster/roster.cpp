@@ -98,6 +98,7 @@ void Roster::follow_directory() {
     member.draining = record.draining();
     member.revoked = record.revoked();
     member.released = is_released(record);
+    member.newcomer = record.newcomer();
     member.joining_speed = record.speed();
     member.attendance = Attendance(record);
   }
@@ -307,6 +308,7 @@ void Roster::record_joins(const Directory& directory, Txn& txn) {
     const auto known = directory.holders.find(name);
     if (known == directory.holders.end()) {
       record.set_id(next_id++);
+      record.set_newcomer(!directory.datasets.empty());
     } else if (known->second.group() == record.group() &&
                (known->second.address() != record.address() || known->second.part_time() != record.part_time() ||
                 known->second.certificate_expires_s() != record.certificate_expires_s())) {

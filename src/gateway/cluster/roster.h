@@ -26,7 +26,7 @@ class Roster {
   struct Member {
     const FleetMember* link = nullptr;  // Its id, name, group, address, liveness and load.
     int group = 0;                      // Numbers the groups, on this gateway only.
-    bool draining = false, revoked = false, released = false;
+    bool draining = false, revoked = false, released = false, newcomer = false;
     double joining_speed = 0;
     Attendance attendance;
     std::optional<uint64_t> room_bytes;         // For blocks, which may push regions out. Unknown until it has told.

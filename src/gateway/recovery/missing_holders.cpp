@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kHoldersAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
-using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Released only if every note says so.
+using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Released or new only if every note says so.
 
 bool is_noted_as_released(const wire::HolderList::Holder& note) { return note.draining() && !note.emptying(); }
 
@@ -35,7 +35,9 @@ Async<> read_list(Roster& roster, HolderId holder, Noted& noted) {
     for (const wire::HolderList::Holder& other : reply.message.holders()) {
       if (!is_noted_as_released(other) && !is_address(other.address())) continue;
       wire::HolderList::Holder& known = noted.try_emplace(other.name(), other).first->second;
+      const bool is_newcomer = known.newcomer() && other.newcomer();
       if (is_noted_as_released(known)) known = other;
+      known.set_newcomer(is_newcomer);
     }
   } catch (const Fault& fault) {
     spdlog::debug("reading a holder's list of holders: {}", fault.what());  // The survey names it.
@@ -62,6 +64,12 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
       record.set_id(id);
       record.set_group(holder.group());
       record.set_address(holder.address());
+      txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
+    }
+    for (auto [name, record] : directory.holders) {
+      const bool was_introduced = record.newcomer() && noted.contains(name) && !noted.at(name).newcomer();
+      if (!was_introduced || txn.puts.size() == kMaxTxnOperations - 2) continue;
+      record.set_newcomer(false);
       txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
     }
     has_more = !txn.puts.empty();
@@ -125,7 +133,7 @@ std::set<int> unseen_groups(const Context& context, const HolderSurvey& survey, 
   for (const auto& [id, member] : context.roster.members()) {
     if (!directory.recovering || member.released || is_written_off(directory, id)) continue;
     const bool is_missed = !is_listed(directory, id) && is_absent(context, id, report);
-    if (is_missed || survey.with_gaps.contains(id)) groups.insert(member.group);
+    if (is_missed || (survey.with_gaps.contains(id) && !member.newcomer)) groups.insert(member.group);
   }
   return groups;
 }
@@ -155,6 +163,9 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
   std::vector<HolderStanding> holders;
   for (const auto& [id, member] : context.roster.members()) {
     if (member.released && by_id[id].write_off != HolderStanding::loss_accepted) continue;
+    // It has had nothing to lose, and has nothing to tell.
+    if (member.newcomer && !directory.is_lost && by_id[id].has_gaps && by_id[id].listing == HolderStanding::listed)
+      continue;
     HolderStanding& holder = holders.emplace_back(by_id[id]);
     holder.name = member.link->name;
     holder.group = member.group;

@@ -69,7 +69,7 @@ void Recovery::start(Permit permit) {
 
 RecoveryVerdict Recovery::verdict() const {
   const std::optional<record::Recovering>& state = context_.catalog.directory().recovering;
-  if (!state) return {.is_over = true, .knows_names = true};
+  if (!state) return {.is_over = true, .knows_names = true, .knows_leavers = true};
   return verdict_on(context_, dated(*state, noticed_.value_or(Clock::now())));
 }
 
@@ -132,6 +132,10 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
   if (is_closed(directory, *dataset)) co_await await_listing(deadline);
   if (is_closed(directory, *dataset) && (directory.is_lost || !is_repeat))
     throw still_recovering("datasets from before that take no uploads", remark());
+  if (directory.is_lost && !verdict().knows_leavers) {
+    co_await await_listing(deadline);
+    if (!verdict().knows_leavers) throw still_recovering("the holders that are up may have been drained", remark());
+  }
   const std::function plan = [&](const Directory& now, Txn& txn) {
     const DatasetPtr latest = now.find(dataset->id);
     if (!latest || latest->stamp.edits.contains(now.generation)) return;

@@ -64,6 +64,7 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
   verdict.knows_names = has_heard_enough || would_show_any_block;
   const bool awaits_nobody = would_show_any_block && verdict.awaited.empty() && verdict.to_list.empty();
   verdict.knows_deletions = has_heard_enough || awaits_nobody || (answered > 0 && answered == against);
+  verdict.knows_leavers = !is_lost || !could_have_all_copies(holders, may_yet_tell);
   return verdict;
 }
 

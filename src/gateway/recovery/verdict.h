@@ -40,6 +40,7 @@ struct RecoveryVerdict {
   bool is_over = false;
   bool knows_names = false;                 // Enough holders have answered for a dataset's name to count as free.
   bool knows_deletions = false;             // Most holders note each, so half of them will do.
+  bool knows_leavers = false;               // Holders in three groups note the end of a drain, so one has told of it.
   std::vector<std::string> to_list;         // They are up, and have yet to answer.
   std::vector<std::string> awaited;         // They are down, and neither listed nor written off.
   std::vector<std::string> need_accepting;  // They are written off, and may have all copies of a block.

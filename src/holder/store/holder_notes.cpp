@@ -1,6 +1,6 @@
 #include "holder/store/holder_notes.h"
 
-#include <set>
+#include <map>
 
 #include "holder/store/note_file.h"
 
@@ -14,11 +14,15 @@ HolderNotes::HolderNotes(Disk& disk) : disk_(disk) {
 
 void HolderNotes::keep(const wire::HolderList& list) {
   const std::lock_guard lock(mutex_);
-  std::set<std::string> named;
-  for (const wire::HolderList::Holder& holder : list.holders()) named.insert(holder.name());
   wire::HolderList merged = list;
+  std::map<std::string, wire::HolderList::Holder*> named;
+  for (wire::HolderList::Holder& holder : *merged.mutable_holders()) named[holder.name()] = &holder;
   for (const wire::HolderList::Holder& holder : list_.holders()) {
-    if (!named.contains(holder.name())) *merged.add_holders() = holder;
+    if (!named.contains(holder.name())) {
+      *merged.add_holders() = holder;
+    } else if (!holder.newcomer()) {
+      named.at(holder.name())->set_newcomer(false);
+    }
   }
   write_note(disk_, kFileName, merged);
   list_ = std::move(merged);

@@ -1,0 +1,18 @@
+// A catalog that goes back forgets the holders that joined since, and learns of them only from older ones. So a holder
+// is a newcomer, and takes no uploads, until enough of those have noted it. No I/O. See journal/generations.md.
+#pragma once
+
+#include <span>
+
+namespace dlvr {
+
+// A holder that is no newcomer, and that a recovery would wait for.
+struct OlderHolder {
+  int group = 0;
+  bool has_noted = false;
+};
+
+// Whether most have, or some in three groups.
+bool is_newcomer_known(std::span<const OlderHolder> holders);
+
+}  // namespace dlvr
