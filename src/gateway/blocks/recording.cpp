@@ -42,6 +42,7 @@ Async<> confirm(Context& context, const DatasetEntry& dataset, uint32_t timestep
     const auto& [holder, asked] = questions[question];
     wire::BlockSet blocks;
     for (const size_t i : asked) add_key(blocks, {{dataset.id, timestep}, changes[i].block, changes[i].fingerprint});
+    if (is_upload) co_await context.notes.introduce(holder);
     const bool is_described = co_await context.notes.describe(holder, dataset.id);
     const std::set<BlockId> lacking = co_await context.roster.lacking(holder, dataset.description.geometry, blocks);
     for (const size_t i : asked) {

@@ -206,6 +206,8 @@ Async<std::vector<BlockChange>> Director::fetch(const CopyJob& job, const Datase
   // The target may have to wait out each source in turn.
   const Duration timeout = transfer_time(job.bytes) * std::ssize(job.sources);
   try {
+    const bool is_described = co_await context_.notes.describe(job.target, dataset->id);
+    if (!is_described) throw Fault(FaultKind::unavailable, "holder_down", "the holder lacks the dataset's description");
     const auto reply = co_await context_.roster.call<wire::Lacking>(job.target, std::move(order), Lane::bulk, timeout);
     std::erase_if(changes, [&](auto& change) { return std::ranges::count(reply.message.blocks(), change.block) > 0; });
   } catch (const Fault& fault) {
