@@ -269,6 +269,7 @@ Async<> Catalog::load(TimestepKey timestep) {
   const std::function read = [&]() -> Async<> {
     const uint64_t resets = resets_;
     co_await load_pages(KeyRange::under(keys::of(keys::kReplicas, timestep)));
+    if (resets == resets_ && !replica_.mark_loaded(timestep)) co_await catch_up();  // It may just have been deleted.
     if (resets == resets_ && !replica_.mark_loaded(timestep)) throw gone_back();
   };
   while (!replica_.is_loaded(timestep)) co_await loading_.run_or_join(timestep, read);
@@ -278,6 +279,7 @@ Async<> Catalog::load(DatasetId dataset) {
   const std::function read = [&]() -> Async<> {
     const uint64_t resets = resets_;
     co_await load_from({dataset, 0});
+    if (resets == resets_ && !replica_.mark_loaded(dataset)) co_await catch_up();  // As above.
     if (resets == resets_ && !replica_.mark_loaded(dataset)) throw gone_back();
     changed_.notify_all();
   };

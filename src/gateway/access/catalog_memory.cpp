@@ -80,6 +80,8 @@ void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Tx
   // A catalog of 0.2.0 looks just like its back-up, and a new cluster's like one that was founded again, unless this
   // gateway has run on another.
   const bool is_another = directory.identity.empty() ? has_run_on_another(catalog) : directory.identity != identity;
+  // The back-up may name gateways that were retired since. All others have to start again, and then add themselves.
+  if (is_another) txn.deletes.push_back(KeyRange::under(keys::kGateways));
   const StartSign otherwise = directory.identity.empty() ? StartSign::doubt : StartSign::none;
   plan_start(directory, is_another || has_gone_back(catalog) ? StartSign::loss : otherwise, txn);
 }

@@ -20,6 +20,10 @@ constexpr size_t kBytesAroundADescription = 1 << 10;
 
 std::string subject_of(const std::string& dataset) { return "dataset/" + dataset; }
 
+Fault name_has_another_bearer() {
+  return {FaultKind::conflict, "dataset_replaced", "another dataset has that name now, and it is kept"};
+}
+
 // Gives the neighbour.
 DatasetPtr put_beside(const std::string& name, const Directory& directory, DatasetEntry& dataset) {
   const auto found = directory.datasets.find(name);
@@ -57,7 +61,11 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
     if (!std::exchange(has_room, true)) context.room.claim(txn.puts.back().value.size());
   };
   const std::function plan = [&](const Directory& directory, Txn& txn) {
-    if (const auto found = directory.datasets.find(description.name); found != directory.datasets.end()) {
+    const auto found = directory.datasets.find(description.name);
+    const std::optional<DatasetId> meant = permit.terms().dataset;
+    if (meant && found == directory.datasets.end()) throw context.denial(no_such_dataset(description.name));
+    if (meant && found->second->id != *meant) throw name_has_another_bearer();
+    if (found != directory.datasets.end()) {
       DatasetEntry dataset = *found->second;
       if (is_closed(directory, dataset) && are_names_in_doubt(directory)) throw closed_meanwhile();
       require_same_description(dataset.description, dataset.appended, description);
@@ -101,9 +109,7 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
   const DatasetPtr dataset =
       context.catalog.directory().datasets.contains(name) ? context.known_dataset(name, 0) : nullptr;
   const std::optional<DatasetId> meant = permit.terms().dataset;
-  if (dataset && meant && dataset->id != *meant) {
-    throw Fault(FaultKind::conflict, "dataset_replaced", "another dataset has that name now, and it is kept");
-  }
+  if (dataset && meant && dataset->id != *meant) throw name_has_another_bearer();
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
     const DatasetPtr latest = dataset ? directory.find(dataset->id) : nullptr;
     if (!latest) return std::nullopt;

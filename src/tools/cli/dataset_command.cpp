@@ -20,8 +20,9 @@ void list_datasets(const DatasetOptions& options) {
   fmt::print("{:<24} {:<18} {:>5}  {}\n", "dataset", "shape", "block", "timesteps ready");
   for (const Json& dataset : datasets) {
     const std::string shape = fmt::format("{}", fmt::join(dataset.at("shape").get<std::vector<int>>(), "x"));
-    fmt::print("{:<24} {:<18} {:>5}  {} of {}\n", dataset.at("name").get<std::string>(), shape,
-               dataset.at("block").get<int>(), dataset.at("ready").size(), dataset.at("timesteps").get<int>());
+    fmt::print("{:<24} {:<18} {:>5}  {} of {}{}\n", dataset.at("name").get<std::string>(), shape,
+               dataset.at("block").get<int>(), dataset.at("ready").size(), dataset.at("timesteps").get<int>(),
+               dataset.contains("recovering") ? " so far: it is being recovered" : "");
   }
 }
 
@@ -36,7 +37,8 @@ void move_dataset(const DatasetOptions& options) {
   Client client(options.access.access());
   Json description = client.call_json("GET", "/v1/datasets/" + options.name);
   description["beside"] = options.beside;
-  client.call_json("PUT", "/v1/datasets/" + options.name, description);
+  const std::string id = description.at("id");
+  client.call_json("PUT", "/v1/datasets/" + options.name + "?dataset_id=" + id, description);
 }
 
 const Command kDataset(Topic::data, [](CLI::App& program) {
