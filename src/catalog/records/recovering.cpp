@@ -66,6 +66,10 @@ bool is_closed(const Directory& directory, const DatasetEntry& dataset) {
   return directory.recovering && dataset.created <= directory.recovering->since();
 }
 
+bool may_lack_timesteps(const Directory& directory, const DatasetEntry& dataset, size_t ready) {
+  return is_closed(directory, dataset) && (directory.is_lost || ready < dataset.description.timesteps);
+}
+
 Fault closed_meanwhile() {
   return {FaultKind::unavailable, "recovering",
           "the catalog is recovering, so older datasets cannot change: see `dlvr status`, and repeat the call"};

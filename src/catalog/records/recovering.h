@@ -26,6 +26,8 @@ void plan_closing(const Directory& directory, Txn& txn);
 
 // Whether the catalog may lack some of its saved blocks or timesteps.
 bool is_closed(const Directory& directory, const DatasetEntry& dataset);
+// Whether it may have more ready timesteps than the catalog's `ready`.
+bool may_lack_timesteps(const Directory& directory, const DatasetEntry& dataset, size_t ready);
 // For a call that found its dataset open when it began.
 Fault closed_meanwhile();
 

@@ -7,6 +7,8 @@ namespace dlvr {
 
 // Of a list or a description that may lack the latest changes.
 constexpr std::string_view kFromMemoryHeader = "Dlvr-From-Memory";
+// On a list that may lack what the catalog has yet to recover. No other gateway knows better.
+constexpr std::string_view kRecoveringHeader = "Dlvr-Recovering";
 // The reason of a 503 that stands in for a denial, or for an answer that must lack nothing.
 constexpr const char* kFromMemory = "from_memory";
 

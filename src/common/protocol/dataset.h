@@ -30,6 +30,7 @@ struct DatasetState {
   Dataset description;
   DatasetId id = 0;
   std::vector<uint32_t> ready;  // The timesteps whose blocks are all saved, rising.
+  bool is_recovering = false;   // The catalog may have forgotten some of those.
 };
 
 constexpr uint32_t kMaxTimesteps = 100'000;

@@ -52,7 +52,8 @@ bool has_some_times_of(const Dataset& neighbour, const JsonField& description) {
 Dataset dataset_from_json(const std::string& name, const Json& json) {
   const JsonField field(json);
   field.allow_only({"name", "shape", "block", "timesteps", "origin", "spacing", "field", "units", "length_units",
-                    "time_units", "times", "conversion", "beside", "expression", "inputs", "id", "ready"});
+                    "time_units", "times", "conversion", "beside", "expression", "inputs", "id", "ready",
+                    "recovering"});
   if (const auto stated = field.find("name"); stated && stated->text() != name) {
     stated->refuse("must be the name in the URL");
   }
@@ -140,6 +141,7 @@ Json to_json(const DatasetState& state) {
   Json json = to_json(state.description);
   json["id"] = id_text(state.id);
   json["ready"] = state.ready;
+  if (state.is_recovering) json["recovering"] = true;
   return json;
 }
 

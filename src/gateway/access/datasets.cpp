@@ -101,8 +101,11 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
 }
 
 Async<DatasetState> state_of(Context& context, DatasetPtr dataset) {
+  const Directory& directory = context.catalog.directory();
+  const bool was_lost = directory.is_lost && is_closed(directory, *dataset);  // That may end during the reading.
   std::vector<uint32_t> ready = co_await ready_timesteps(context.catalog, dataset->id);
-  co_return DatasetState{dataset->description, dataset->id, std::move(ready)};
+  const bool is_recovering = was_lost || may_lack_timesteps(directory, *dataset, ready.size());
+  co_return DatasetState{dataset->description, dataset->id, std::move(ready), is_recovering};
 }
 
 Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, Permit permit) {

@@ -53,6 +53,7 @@ struct Answer {
   std::string_view content_type = "application/json";
   bool has_own_rate = false;  // So it does not count among the user's bytes.
   Freshness freshness = Freshness::current;
+  bool is_recovering = false;
 };
 
 inline Answer json_answer(const Json& json) { return {200, dump(json)}; }

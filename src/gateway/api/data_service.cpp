@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "catalog/records/facts_cache.h"
+#include "catalog/records/recovering.h"
 #include "common/net/result_by.h"
 #include "common/protocol/combining.h"
 #include "common/protocol/convert.h"
@@ -332,7 +333,8 @@ Async<DatasetState> DataService::whole_dataset(BlockPath path) {
 Async<Listing<DatasetState>> DataService::describe(BlockPath path) {
   const Listing<DatasetPtr> found = co_await parts_->fresh_dataset(path);
   DatasetState state = co_await state_of(parts_->context, found.value);
-  co_return Listing<DatasetState>{std::move(state), found.freshness};
+  const bool is_recovering = state.is_recovering;
+  co_return Listing<DatasetState>{std::move(state), found.freshness, is_recovering};
 }
 
 Async<Listing<std::vector<DatasetState>>> DataService::datasets() {
@@ -340,11 +342,12 @@ Async<Listing<std::vector<DatasetState>>> DataService::datasets() {
   co_await parts_->recovery.await_first_pass();
   co_await parts_->lease.require();
   parts_->context.require_known_names();
+  const bool is_recovering = parts_->context.catalog.directory().recovering.has_value();
   const auto by_name = parts_->context.catalog.directory().datasets;
   std::vector<DatasetState> states;
   states.reserve(by_name.size());
   for (const auto& entry : by_name) states.push_back(co_await state_of(parts_->context, entry.second));
-  co_return Listing<std::vector<DatasetState>>{std::move(states), freshness};
+  co_return Listing<std::vector<DatasetState>>{std::move(states), freshness, is_recovering};
 }
 
 Async<void> DataService::delete_dataset(std::string name, Permit permit) {
@@ -361,12 +364,13 @@ Async<Listing<SavedBlocks>> DataService::saved_blocks(BlockPath path, bool check
   for (BlockId block = 0; block < block_table.geometry().block_count(); ++block) {
     if (is_saved(block_table.replicas()[block])) blocks.saved.push_back(block);
   }
+  const bool is_recovering = !block_table.is_complete() && is_closed(parts_->context.catalog.directory(), *found.value);
   if (check_copies) {
     const CheckedCopies found = co_await check_copies_of(parts_->context, block_table, blocks.saved);
     blocks.lacking_copies.assign(found.lacking.begin(), found.lacking.end());
     blocks.unchecked.assign(found.unchecked.begin(), found.unchecked.end());
   }
-  co_return Listing<SavedBlocks>{std::move(blocks), found.freshness};
+  co_return Listing<SavedBlocks>{std::move(blocks), found.freshness, is_recovering};
 }
 
 Async<Geometry> DataService::geometry(BlockPath& path) {

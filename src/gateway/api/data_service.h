@@ -44,6 +44,7 @@ template <class Value>
 struct Listing {
   Value value;
   Freshness freshness;
+  bool is_recovering = false;  // It may lack what the catalog has forgotten.
 };
 
 struct SavedBlocks {

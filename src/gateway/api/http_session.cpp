@@ -235,6 +235,7 @@ class Exchange {
       response.set("Content-Security-Policy", content_security_policy(api_.data.gateways()));
     }
     if (answer.freshness == Freshness::from_memory) response.set(kFromMemoryHeader, "true");
+    if (answer.is_recovering) response.set(kRecoveringHeader, "true");
     if (answer.status == 401) response.set(field::www_authenticate, "Bearer");
     if (answer.status == 429) response.set(field::retry_after, "1");
     if (from_gateway_page_) {

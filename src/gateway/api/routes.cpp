@@ -35,9 +35,14 @@ Async<Answer> answer_with(Call& call, Value value) {
 
 template <class Value, class Write>
 Async<Answer> answer_with(Call& call, Listing<Value> listing, Write as_json) {
-  const auto write = [&] { return json_answer(as_json(listing.value)); };
+  const auto write = [&] {
+    Json json = as_json(listing.value);
+    if (listing.is_recovering && json.is_object()) json["recovering"] = true;
+    return json_answer(json);
+  };
   Answer answer = co_await call.off_loop(write);
   answer.freshness = listing.freshness;
+  answer.is_recovering = listing.is_recovering;
   co_return answer;
 }
 

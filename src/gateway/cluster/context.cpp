@@ -72,7 +72,7 @@ void Context::require_ready_known(const DatasetEntry& dataset, bool needs_all) c
   const Directory& directory = catalog.directory();
   if (!is_closed(directory, dataset)) return;
   const std::vector<uint32_t> ready = catalog.replica().ready_timesteps(dataset.id);
-  const bool knows_all = !directory.is_lost && ready.size() == dataset.description.timesteps;
+  const bool knows_all = !may_lack_timesteps(directory, dataset, ready.size());
   const bool knows_first = !directory.is_lost || (!ready.empty() && ready.front() == 0);
   if (needs_all ? knows_all : knows_first) return;
   throw Fault(
