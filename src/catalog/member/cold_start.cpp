@@ -6,7 +6,6 @@
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
 #include "catalog/member/member_records.h"
-#include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/base/text_file.h"
 #include "common/net/credentials.h"
@@ -42,10 +41,7 @@ void mark_cold_start(const NodeConfig& config, const std::string& client_address
   const auto question = nlohmann::json::parse(etcd_json::logged_read_request());
   const Snapshot now =
       etcd_json::read_answer(wait_for(call_member(config, client_address, "/v3/kv/txn", question)).dump());
-  const std::string once = keys::kMarked + std::to_string(now.cluster) + "/" + std::to_string(now.term);
-  Txn txn{.unchanged = {{once, 0}}, .puts = {{once}, {keys::kEdition}}};
-  plan_check(txn);
-  commit_through_member(config, client_address, std::move(txn));
+  commit_through_member(config, client_address, cold_start_mark(now));
   fs::resize_file(keys, read_text(keys).rfind("-----BEGIN CERTIFICATE"));
   fs::remove(note_of(config));
 }

@@ -12,6 +12,8 @@
 #include "catalog/member/etcd.h"
 #include "catalog/member/rejoin.h"
 #include "catalog/member/survey.h"
+#include "catalog/member/wal.h"
+#include "catalog/records/recovering.h"
 #include "common/base/fault.h"
 #include "common/net/resolve.h"
 #include "common/node/process.h"
@@ -113,8 +115,11 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
       if (quorum && !is_seated_here(config, *quorum)) continue;
       if (is_cold) note_cold_start(config);
       const std::filesystem::path cold_keys = has_unmarked_cold_start(config) ? make_cold_keys(config) : "";
-      if (etcd_runs_on_disk(config, quorum, cold_keys))
+      if (is_cold) raise_term(etcd_dir(config), first_term_of_next_era(disk.log.term));
+      if (etcd_runs_on_disk(config, quorum, cold_keys)) {
+        if (is_cold) raise_term(etcd_dir(config), first_term_of_next_era(disk.log.term));  // If it had to be mended.
         return {.needs_post_start = !quorum || !cold_keys.empty(), .cold_keys = cold_keys};
+      }
       spdlog::error("etcd does not run on this member's disk");
       disk = {MemberDisk::damaged};
       continue;

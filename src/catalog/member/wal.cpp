@@ -14,6 +14,7 @@ namespace {
 
 constexpr int64_t kMetadataRecord = 1;
 constexpr int64_t kEntryRecord = 2;
+constexpr int64_t kStateRecord = 3;
 constexpr int64_t kCrcRecord = 4;
 constexpr int64_t kSnapshotRecord = 5;
 constexpr uint64_t kMaxRecordBytes = 16 << 20;
@@ -103,6 +104,31 @@ LogEnd log_end_in(const std::filesystem::path& etcd_dir) {
 
 uint64_t cluster_in(const std::filesystem::path& etcd_dir) { return metadata_in(etcd_dir).cluster(); }
 uint64_t member_in(const std::filesystem::path& etcd_dir) { return metadata_in(etcd_dir).member(); }
+
+void raise_term(const std::filesystem::path& etcd_dir, uint64_t term) {
+  const std::set<std::filesystem::path> files = last_files(etcd_dir);
+  if (files.empty()) return;
+  std::fstream file(*files.rbegin(), std::ios::binary | std::ios::in | std::ios::out);
+  wire::WalState state;
+  uint32_t crc = 0;
+  std::streampos end = 0;
+  for (wire::WalRecord record; read_record(file, record); end = file.tellg()) {
+    if (record.type() == kStateRecord && !state.ParseFromString(record.data())) return;
+    crc = record.crc();
+  }
+  uint64_t next_header = 0;
+  file.clear();
+  file.seekg(end).read(reinterpret_cast<char*>(&next_header), sizeof(next_header));
+  if (end == 0 || next_header != 0 || state.term() >= term) return;
+  state.set_term(term);
+  state.clear_vote();
+  const std::string frame =
+      framed(kStateRecord, state.SerializeAsString(), crc) + std::string(sizeof(next_header), '\0');
+  file.clear();
+  // etcd syncs it with its next vote.
+  if (!file.seekp(end).write(frame.data(), std::ssize(frame)).flush())
+    throw std::system_error(errno, std::generic_category(), "writing " + files.rbegin()->string());
+}
 
 void begin_log(const std::filesystem::path& etcd_dir, uint64_t cluster, uint64_t member) {
   wire::WalMetadata metadata;

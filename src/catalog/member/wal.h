@@ -20,6 +20,10 @@ uint64_t member_in(const std::filesystem::path& etcd_dir);
 // Makes the empty log of a member that has just been added. etcd then waits to hear from the leader.
 void begin_log(const std::filesystem::path& etcd_dir, uint64_t cluster, uint64_t member);
 
+// Makes the member's Raft term at least this, as if it had heard of an election. etcd must not be running. It leaves a
+// log alone that ends in a torn write, which etcd mends when it opens it.
+void raise_term(const std::filesystem::path& etcd_dir, uint64_t term);
+
 // Where the log ends after one more of its files.
 LogEnd log_end_after(LogEnd end, std::istream& file);
 

@@ -6,6 +6,8 @@
 
 #include "catalog/records/checksum.h"
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
+#include "common/base/secret.h"
 #include "common/net/concurrency.h"
 
 namespace dlvr {
@@ -307,11 +309,28 @@ Async<> Etcd::ask_the_log() {
 // member/cold_start.h. A member whose writes were outvoted still answers reads, so each is asked through the log.
 Async<> Etcd::hear_majority(const Opinion& first) {
   const size_t voters = co_await call("/v3/cluster/member/list", "{}", etcd_json::voters_answer);
-  for (std::set<size_t> heard = {first.member}; heard.size() <= std::min(voters, members_.size()) / 2;) {
+  std::set<size_t> heard = {first.member};
+  while (heard.size() <= std::min(voters, members_.size()) / 2) {
     const Opinion opinion = co_await ask_opinion(etcd_json::logged_read_request(), heard);
     heard.insert(opinion.member);
   }
+  if (std::cmp_greater_equal(first.snapshot.term, kTermsPerEra)) co_await mark_era(first.snapshot, heard.size());
   vouched_term_ = std::max(vouched_term_, first.snapshot.term);
+}
+
+// An outvoted member may follow the new leader after all, and complete that majority. It may even have a mark of this
+// era from its own history, so a majority must have one.
+Async<> Etcd::mark_era(const Snapshot& answer, size_t majority) {
+  const std::vector<KeyRange> mark = {{era_key(answer)}};
+  for (std::set<size_t> heard; heard.size() < majority;) {
+    const Opinion opinion = co_await ask_opinion(etcd_json::read_request(mark), heard);
+    heard.insert(opinion.member);
+    if (!opinion.snapshot.ranges.at(0).empty()) continue;
+    Txn txn = cold_start_mark(answer);
+    txn.puts.push_back({keys::kBeacon, std::to_string(random_id())});
+    co_await commit(std::move(txn));
+    co_return;
+  }
 }
 
 void Etcd::note(ClusterId cluster, Revision revision) {

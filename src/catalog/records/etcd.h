@@ -92,6 +92,7 @@ class Etcd {
   Async<bool> is_seconded(std::vector<KeyRange> ranges, const Opinion& first);
   Async<> ask_the_log();
   Async<> hear_majority(const Opinion& first);
+  Async<> mark_era(const Snapshot& answer, size_t majority);
   void ask_last(size_t member);
   void report_damaged(const Opinion& opinion);
   size_t index_of(const std::string& address) const;

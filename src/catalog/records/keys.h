@@ -72,6 +72,8 @@ inline const std::string kInTime = "dlvr/1/stored/in-time";
 inline const std::string kRestored = "dlvr/1/stored/restored/";
 // + "ID/TERM", with the same id and a term of Raft: empty. A member has marked its cold start in that term.
 inline const std::string kMarked = "dlvr/1/stored/marked/";
+// + "ID/ERA": empty. The cold start that began this era of terms is marked. See recovering.h.
+inline const std::string kEras = "dlvr/1/stored/era/";
 
 struct Page {
   TimestepKey of;

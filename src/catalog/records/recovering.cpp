@@ -28,6 +28,17 @@ void plan_restore(Txn& txn) {
   plan_loss(txn);
 }
 
+std::string era_key(const Snapshot& answer) {
+  return keys::kEras + std::to_string(answer.cluster) + "/" + std::to_string(answer.term / kTermsPerEra);
+}
+
+Txn cold_start_mark(const Snapshot& answer) {
+  const std::string once = keys::kMarked + std::to_string(answer.cluster) + "/" + std::to_string(answer.term);
+  Txn txn{.unchanged = {{once, 0}}, .puts = {{once}, {era_key(answer)}, {keys::kEdition}}};
+  plan_check(txn);
+  return txn;
+}
+
 void plan_start(const Directory& directory, StartSign sign, Txn& txn) {
   bool was_lost = false;
   for (const auto& [key, tells_of_loss] : directory.former_marks) {

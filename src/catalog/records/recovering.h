@@ -15,6 +15,14 @@ void plan_check(Txn& txn);
 void plan_loss(Txn& txn);
 // Both, for a catalog that has just gone back.
 void plan_restore(Txn& txn);
+// Raft's terms fall into eras. A member that starts without a quorum moves to the next era before it votes, so the term
+// itself tells of the cold start, even if that member dies before it has marked it.
+constexpr uint64_t kTermsPerEra = uint64_t{1} << 32;
+constexpr uint64_t first_term_of_next_era(uint64_t term) { return (term / kTermsPerEra + 1) * kTermsPerEra; }
+// For the catalog and the term of this answer. The mark is made once in a term, and puts the era's key.
+std::string era_key(const Snapshot& answer);
+Txn cold_start_mark(const Snapshot& answer);
+
 // What a gateway finds when it starts.
 enum class StartSign { none, doubt, loss };
 // One of those above if that calls for it, or if an earlier release has left a recovery unfinished.
