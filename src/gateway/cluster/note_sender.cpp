@@ -7,6 +7,7 @@
 #include "common/base/hash.h"
 #include "common/net/grant.h"
 #include "common/net/time_slice.h"
+#include "common/node/authority_checksum.h"
 #include "gateway/cluster/newcomers.h"
 
 namespace dlvr {
@@ -50,6 +51,8 @@ NotedDatasets NotedDatasets::of(const wire::NotedDatasets& noted) {
   NotedDatasets all{.unreadable = {noted.unreadable().begin(), noted.unreadable().end()}, .has_gaps = noted.has_gaps()};
   for (const DatasetId dataset : noted.deleted())
     all.deleted[dataset] = from_wire(value_or_zero(noted.stamps(), dataset));
+  for (const DatasetId dataset : noted.deleted())
+    all.authorities[dataset] = value_or_zero(noted.authorities(), dataset);
   for (const auto& [dataset, version] : noted.described()) {
     all.described[dataset] = {
         {version, from_wire(value_or_zero(noted.stamps(), dataset)), value_or_zero(noted.fills(), dataset)},
@@ -73,7 +76,11 @@ wire::DatasetNote note_of(const DatasetEntry& dataset) {
 
 NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge,
                        std::function<bool()> is_sound)
-    : node_(node), catalog_(catalog), roster_(roster), is_sound_(std::move(is_sound)) {
+    : node_(node),
+      catalog_(catalog),
+      roster_(roster),
+      is_sound_(std::move(is_sound)),
+      authority_(authority_checksum(node)) {
   node.fleet().on_connect([this](const FleetMember& member) {
     noted_.erase(member.id);
     filling_in_.insert(member.id);
@@ -208,7 +215,10 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   }
   const size_t most_proofs = proofs_.size() + kSignaturesForEachStep;
   for (const auto& [dataset, stamp] : catalog_.directory().deleted) {
-    const bool is_known = noted.deleted.contains(dataset) && noted.deleted.at(dataset).covers(stamp);
+    // A note of 0.4.0, or from before a new site, proves nothing until it is signed.
+    const auto has = noted.deleted.find(dataset);
+    const bool is_known = has != noted.deleted.end() && has->second.covers(stamp) &&
+                          (has->second != stamp || noted.authorities.at(dataset) == authority_);
     if (is_known || outlives(noted, dataset, stamp) || proofs_.size() == most_proofs || !may_add(dataset)) continue;
     const record::Deletion deletion = deletion_of(dataset, stamp);
     std::string& proof = proofs_[deletion.SerializeAsString()];

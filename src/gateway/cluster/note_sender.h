@@ -43,6 +43,7 @@ struct NotedDatasets {
 
   std::map<DatasetId, Description> described;
   std::map<DatasetId, DatasetStamp> deleted;  // With their stamps.
+  std::map<DatasetId, uint64_t> authorities;  // Under which those are signed.
   std::set<DatasetId> unreadable;
   bool has_gaps = false;
 };
@@ -98,6 +99,7 @@ class NoteSender {
   Catalog& catalog_;
   Roster& roster_;
   std::function<bool()> is_sound_;
+  const uint64_t authority_;
   bool was_sound_ = false;
   std::map<std::string, std::string> proofs_;  // By the encoded deletion.
   std::map<HolderId, Noted> noted_;            // As each holder has said, on its present connection.

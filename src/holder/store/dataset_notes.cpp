@@ -15,10 +15,12 @@ std::string name_of(DatasetId dataset) { return fmt::format("{:016x}{}", dataset
 
 DatasetNotes::Outline DatasetNotes::outline_of(const wire::DatasetNote& note) {
   return {note.deleted(),          note.version(),      note.fills(),
-          from_wire(note.stamp()), note.times_digest(), checksum(std::as_bytes(std::span(note.name())))};
+          from_wire(note.stamp()), note.times_digest(), checksum(std::as_bytes(std::span(note.name()))),
+          note.authority()};
 }
 
 bool DatasetNotes::Outline::gives_way_to(const Outline& other) const {
+  if (deleted && other.deleted && other.stamp == stamp) return other.authority != authority;  // It is signed anew.
   if (deleted) return !stamp.covers(other.stamp);
   if (other.deleted) return other.stamp.covers(stamp);
   return other.version >= version && other.stamp.covers(stamp) &&
@@ -65,6 +67,7 @@ wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request) {
     if (!outline.stamp.edits.empty()) (*noted.mutable_stamps())[dataset] = to_wire(outline.stamp);
     if (outline.deleted) {
       noted.add_deleted(dataset);
+      (*noted.mutable_authorities())[dataset] = outline.authority;
       continue;
     }
     (*noted.mutable_described())[dataset] = outline.version;

@@ -37,7 +37,7 @@ class DatasetNotes {
     bool deleted = false;
     uint32_t version = 0, fills = 0;
     DatasetStamp stamp;
-    uint64_t times_digest = 0, name_checksum = 0;
+    uint64_t times_digest = 0, name_checksum = 0, authority = 0;
   };
   static Outline outline_of(const wire::DatasetNote& note);
   void load_unread();
