@@ -48,7 +48,9 @@ Growth growth_of(const DatasetEntry& dataset) {
 }
 
 NotedDatasets NotedDatasets::of(const wire::NotedDatasets& noted) {
-  NotedDatasets all{.unreadable = {noted.unreadable().begin(), noted.unreadable().end()}, .has_gaps = noted.has_gaps()};
+  NotedDatasets all{.unreadable = {noted.unreadable().begin(), noted.unreadable().end()},
+                    .has_gaps = noted.has_gaps(),
+                    .is_refilling = noted.is_refilling()};
   for (const DatasetId dataset : noted.deleted())
     all.deleted[dataset] = from_wire(value_or_zero(noted.stamps(), dataset));
   for (const DatasetId dataset : noted.deleted())
@@ -104,6 +106,7 @@ void NoteSender::follow_directory() {
     holder.set_draining(record.draining());
     holder.set_emptying(record.draining() && !is_released(record));
     holder.set_newcomer(record.newcomer());
+    holder.set_replaced(is_replaced(record));
     one.AppendToString(&holders_);
   }
   holders_digest_ = checksum_of(holders_);
@@ -186,6 +189,13 @@ std::set<HolderId> NoteSender::holders_with(Revision edition) const {
   return holders;
 }
 
+void NoteSender::note_refilled(HolderId holder) {
+  const auto noted = noted_.find(holder);
+  if (noted == noted_.end() || !noted->second.is_refilling || !is_sound_()) return;
+  noted->second.is_refilled = true;
+  noted->second.edition = 0;
+}
+
 Async<> NoteSender::spare_outliving(HolderId holder, std::set<DatasetId>& deleted) {
   if (deleted.empty()) co_return;
   const wire::KeepDatasetNotes no_notes;
@@ -231,6 +241,8 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   }
   if (is_sound && !request.notes().empty()) request.set_is_sound(true);
   if (is_sound && request.notes().empty()) request.set_closes_gaps(noted.has_gaps);
+  if (is_sound && (noted.is_refilled || catalog_.directory().datasets.empty()))
+    request.set_is_refilled(noted.is_refilling);
   // While holders first join there is nothing to recover.
   if (noted.holders_digest != holders_digest_ && !catalog_.directory().datasets.empty()) {
     // Parsing merges the two parts of the field.
@@ -244,6 +256,7 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
 // The first call on a connection sends nothing, and learns what the holder has.
 Async<> NoteSender::send_missing(HolderId holder) {
   const bool is_known = noted_.contains(holder);
+  if (is_known && roster_.find(holder)->newcomer) note_refilled(holder);
   wire::KeepDatasetNotes request = is_known ? missing(noted_.at(holder)) : wire::KeepDatasetNotes();
   if (!is_known || request.ByteSizeLong() > 0) {
     const Lane lane = request.ByteSizeLong() <= kMaxControlBytes ? Lane::control : Lane::bulk;

@@ -45,7 +45,7 @@ struct NotedDatasets {
   std::map<DatasetId, DatasetStamp> deleted;  // With their stamps.
   std::map<DatasetId, uint64_t> authorities;  // Under which those are signed.
   std::set<DatasetId> unreadable;
-  bool has_gaps = false;
+  bool has_gaps = false, is_refilling = false;
 };
 
 wire::DatasetNote note_of(const DatasetEntry& dataset);
@@ -71,6 +71,8 @@ class NoteSender {
   // A folder with gaps is no witness after a loss. Every gateway closes them as soon as the catalog is sound.
   bool is_filling_in(HolderId holder) const { return filling_in_.contains(holder) && is_sound_(); }
   Async<> await_filled_in(Time deadline);  // The live holders.
+  // An audit has found that the holder lacks no copy.
+  void note_refilled(HolderId holder);
   // Takes out of `deleted` the datasets that this holder knows to have outlived their deletions.
   Async<> spare_outliving(HolderId holder, std::set<DatasetId>& deleted);
 
@@ -78,6 +80,7 @@ class NoteSender {
   struct Noted : NotedDatasets {
     uint64_t holders_digest = 0;
     Revision edition = 0;  // It lacks nothing of this edition of the directory.
+    bool is_refilled = false;
   };
 
   void follow_directory();

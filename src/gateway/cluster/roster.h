@@ -20,6 +20,9 @@ inline bool is_released(const record::Holder& holder) {
   return holder.revoked() || (holder.draining() && !holder.emptying());
 }
 
+// Whether it has left, and no block is short of a copy for that.
+inline bool is_replaced(const record::Holder& holder) { return holder.drained() || holder.replaced(); }
+
 // The holders, as the catalog records them and as this gateway finds them. Feeds the Fleet, and answers joins.
 class Roster {
  public:

@@ -35,9 +35,10 @@ Async<> read_list(Roster& roster, HolderId holder, Noted& noted) {
     for (const wire::HolderList::Holder& other : reply.message.holders()) {
       if (!is_noted_as_released(other) && !is_address(other.address())) continue;
       wire::HolderList::Holder& known = noted.try_emplace(other.name(), other).first->second;
-      const bool is_newcomer = known.newcomer() && other.newcomer();
+      const bool is_newcomer = known.newcomer() && other.newcomer(), replaced = known.replaced() || other.replaced();
       if (is_noted_as_released(known)) known = other;
       known.set_newcomer(is_newcomer);
+      known.set_replaced(replaced);
     }
   } catch (const Fault& fault) {
     spdlog::debug("reading a holder's list of holders: {}", fault.what());  // The survey names it.
@@ -67,10 +68,12 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
       txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
     }
     for (auto [name, record] : directory.holders) {
-      const bool was_introduced = record.newcomer() && noted.contains(name) && !noted.at(name).newcomer();
-      if (!was_introduced || txn.puts.size() == kMaxTxnOperations - 2) continue;
-      record.set_newcomer(false);
-      txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
+      if (!noted.contains(name) || txn.puts.size() == kMaxTxnOperations - 2) continue;
+      const bool was_introduced = record.newcomer() && !noted.at(name).newcomer();
+      const bool was_replaced = record.revoked() && !is_replaced(record) && noted.at(name).replaced();
+      if (was_introduced) record.set_newcomer(false);
+      if (was_replaced) record.set_replaced(true);
+      if (was_introduced || was_replaced) txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
     }
     has_more = !txn.puts.empty();
   };
@@ -160,6 +163,13 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
     if (absence.since_unix_ms() + grace_ms < state.began_unix_ms())
       by_id[absence.holder()].presence = HolderStanding::long_gone;
   }
+  std::set<int> short_groups;
+  for (const auto& [name, holder] : directory.holders) {
+    const Roster::Member* member = context.roster.find(holder.id());
+    const bool is_short =
+        holder.revoked() ? !is_replaced(holder) : std::ranges::count(state.refilling(), holder.id()) > 0;
+    if (member && is_short && !holder.newcomer()) short_groups.insert(member->group);
+  }
   std::vector<HolderStanding> holders;
   for (const auto& [id, member] : context.roster.members()) {
     if (member.released && by_id[id].write_off != HolderStanding::loss_accepted) continue;
@@ -172,7 +182,7 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
     holder.presence = member.has_failed() ? std::max(holder.presence, HolderStanding::absent) : HolderStanding::up;
   }
   std::ranges::sort(holders, {}, &HolderStanding::name);
-  return judge_recovery(holders, directory.is_lost);
+  return judge_recovery(holders, directory.is_lost, short_groups);
 }
 
 }  // namespace dlvr

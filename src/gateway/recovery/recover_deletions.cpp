@@ -35,7 +35,7 @@ Async<std::optional<DatasetStamp>> prove_deletion(Context& context, DatasetId da
   std::vector<HolderId> ids;
   std::vector<DeletionWitness> witnesses;
   for (const auto& [name, holder] : context.catalog.directory().holders) {
-    if (holder.drained() || holder.address().empty()) continue;
+    if (is_replaced(holder) || holder.address().empty()) continue;
     const HolderId id = ids.emplace_back(holder.id());
     DeletionWitness& witness = witnesses.emplace_back(context.roster.find(id)->group);
     if (found.deleted.contains(id)) witness.stamp = found.deleted.at(id);

@@ -10,6 +10,7 @@
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
 #include "gateway/recovery/recover_deletions.h"
+#include "gateway/recovery/replaced_holders.h"
 
 namespace dlvr {
 namespace {
@@ -58,6 +59,7 @@ Recovery::Recovery(Context& context, Revocations& revocations)
   context.node.metrics().gauge("dlvr_recovering", "Whether the catalog may lack saved data.",
                                [&context] { return context.catalog.directory().recovering.has_value(); });
   spawn(context.node.loop(), run());
+  spawn(context.node.loop(), keep_noting_replaced_holders(context));
 }
 
 void Recovery::start(Permit permit) {
@@ -236,6 +238,7 @@ Async<bool> Recovery::record_pass(const HolderSurvey& survey, Revision began_in)
       if (is_absent(context_, holder, progress_)) continue;
       const bool is_put_off = survey.put_off.contains(holder), is_unreadable = survey.unreadable.contains(holder);
       set_member(*state.mutable_put_off(), holder, is_put_off && directory.is_lost);
+      set_member(*state.mutable_refilling(), holder, survey.refilling.contains(holder));
       set_member(*state.mutable_unreadable(), holder, is_unreadable);
       set_member(*state.mutable_with_gaps(), holder,
                  survey.with_gaps.contains(holder) || (is_put_off && !directory.is_lost));

@@ -31,6 +31,7 @@ Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   for (const auto& [dataset, note] : notes.described)
     survey.datasets[dataset].described[{note.growth, note.times_digest}].push_back(holder);
   if (notes.has_gaps || !notes.unreadable.empty()) survey.with_gaps.insert(holder);
+  if (notes.is_refilling) survey.refilling.insert(holder);
   for (const DatasetId dataset : notes.unreadable) survey.unreadable_notes.emplace(holder, dataset);
   for (const wire::TimestepDigest& digest : inventory.digests()) {
     survey.datasets[digest.of().dataset()].timesteps[digest.of().timestep()].push_back(holder);

@@ -33,8 +33,8 @@ struct HolderSurvey {
   std::set<BlockKey> superseded;
   std::set<std::pair<HolderId, DatasetId>> unreadable_notes;
   std::vector<HolderId> answered;
-  std::set<HolderId> put_off;                // Those of them that have something which cannot be settled yet.
-  std::set<HolderId> unreadable, with_gaps;  // See HolderStanding.
+  std::set<HolderId> put_off;  // Those of them that have something which cannot be settled yet.
+  std::set<HolderId> unreadable, with_gaps, refilling;  // See HolderStanding.
 };
 
 // Those that are not revoked.

@@ -30,8 +30,8 @@ bool counts_against_majority(const HolderStanding& holder) {
   return may_yet_tell(holder) && holder.presence != long_gone;
 }
 
-bool could_have_all_copies(std::span<const HolderStanding> holders, bool (*is_one)(const HolderStanding&)) {
-  std::set<int> groups;
+bool could_have_all_copies(std::span<const HolderStanding> holders, bool (*is_one)(const HolderStanding&),
+                           std::set<int> groups = {}) {
   for (const HolderStanding& holder : holders) {
     if (is_one(holder)) groups.insert(holder.group);
   }
@@ -40,9 +40,10 @@ bool could_have_all_copies(std::span<const HolderStanding> holders, bool (*is_on
 
 }  // namespace
 
-RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_lost) {
+RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_lost,
+                               const std::set<int>& short_groups) {
   RecoveryVerdict verdict;
-  const bool risks_blocks = could_have_all_copies(holders, may_have_lost_copies);
+  const bool risks_blocks = could_have_all_copies(holders, may_have_lost_copies, short_groups);
   bool has_doubt = false;
   for (const HolderStanding& holder : holders) {
     if (holder.presence == up && is_silent(holder)) verdict.to_list.push_back(holder.name);
@@ -56,7 +57,8 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
   const auto against = std::ranges::count_if(holders, counts_against_majority);
   const bool has_majority = answered > against;
   const bool would_show_any_block = answered > 0 && !could_have_all_copies(holders, shows_too_little);
-  const bool shows_no_loss = would_show_any_block || (has_majority && !could_have_all_copies(holders, may_hide_a_loss));
+  const bool shows_no_loss = (answered > 0 && !could_have_all_copies(holders, shows_too_little, short_groups)) ||
+                             (has_majority && !could_have_all_copies(holders, may_hide_a_loss, short_groups));
   const bool has_all = !holders.empty() && std::ranges::none_of(holders, is_needed) && verdict.need_accepting.empty();
   verdict.is_over = has_all || (!is_lost && !has_doubt && shows_no_loss);
   const bool has_heard_enough = has_majority || (!holders.empty() && std::ranges::none_of(holders, may_yet_tell));

@@ -6,6 +6,7 @@
 // more than an unlisted one. No wait gives a holder up.
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -51,6 +52,8 @@ struct RecoveryVerdict {
   bool operator==(const RecoveryVerdict&) const = default;
 };
 
-RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_lost);
+// In `short_groups`, a holder was emptied or revoked earlier, and repair has yet to make its copies again.
+RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_lost,
+                               const std::set<int>& short_groups = {});
 
 }  // namespace dlvr

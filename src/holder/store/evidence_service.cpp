@@ -81,7 +81,9 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
     receipts_.complete(noted);
     if (call.closes_gaps()) folder_.set_gaps(false);
     if (notes_.take_damage()) folder_.set_gaps(true);
+    if (call.is_refilled()) folder_.note_refilled();
     noted.set_has_gaps(folder_.has_gaps());
+    noted.set_is_refilling(folder_.is_refilling());
     return noted;
   });
   serve<wire::KeepReceipts>(node, workers, Work::notes, [this](const auto& call) {

@@ -19,6 +19,7 @@ FolderNote::FolderNote(Disk& disk, uint64_t authority) : disk_(disk), authority_
   joined_under_ = note.authority();
   if (!is_empty && joined_under_ != authority) other_authority_ = joined_under_;
   has_gaps_ = note.has_gaps();
+  is_refilling_ = note.is_refilling() || (state == NoteState::absent && is_empty);
   // Releases up to 0.4.0 kept no such file.
   if (state == NoteState::absent ? is_empty : state != NoteState::sound) set_gaps(true);
 }
@@ -34,11 +35,17 @@ void FolderNote::set_gaps(bool has_gaps) {
   if (has_gaps_.exchange(has_gaps) != has_gaps) save();
 }
 
+void FolderNote::note_refilled() {
+  const std::lock_guard lock(mutex_);
+  if (is_refilling_.exchange(false)) save();
+}
+
 // A disk that is full or read-only can still be read.
 void FolderNote::save() {
   wire::FolderNote note;
   note.set_authority(joined_under_);
   note.set_has_gaps(has_gaps_);
+  note.set_is_refilling(is_refilling_);
   try {
     write_note(disk_, kFileName, note);
   } catch (const Fault& fault) {

@@ -24,6 +24,9 @@ class FolderNote {
   // While it has gaps, what it lacks proves nothing.
   bool has_gaps() const { return has_gaps_; }
   void set_gaps(bool has_gaps);
+  // Its notes come back in a moment, but its copies only by repair.
+  bool is_refilling() const { return is_refilling_; }
+  void note_refilled();
 
  private:
   void save();
@@ -33,7 +36,7 @@ class FolderNote {
   std::mutex mutex_;
   uint64_t joined_under_ = 0;
   std::atomic<uint64_t> other_authority_ = 0;
-  std::atomic<bool> has_gaps_ = false;
+  std::atomic<bool> has_gaps_ = false, is_refilling_ = false;
 };
 
 }  // namespace dlvr
