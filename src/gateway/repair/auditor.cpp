@@ -106,6 +106,7 @@ Async<> Auditor::run() {
     const uint64_t round = ++rounds_;
     std::vector<HolderId> holders;
     for (const auto& [id, member] : context_.roster.members()) {
+      if (checked_.contains(id) && findings_.lost.on(id).empty()) context_.notes.note_refilled(id);
       if (!member.is_live() || due_[id] > now || !checking_.emplace(id, round).second) continue;
       due_[id] = now + from_seconds(interval_s);
       holders.push_back(id);
