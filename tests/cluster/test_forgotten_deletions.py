@@ -78,3 +78,18 @@ def test_a_deletion_holds_and_the_successor_gets_its_name(start_cluster: StartCl
     assert datasets_of(cluster).keys() == {"noise"} and status_of(cluster)["blocks"] == 1
     successor.assert_reads_back()
     wait_for(lambda: block_bytes_on(third) < deleted_bytes, "the deleted blocks to go")
+
+
+def test_a_deletion_spares_the_uploads_of_a_generation_that_it_never_knew(start_cluster: StartCluster) -> None:
+    """However late its own edits are by the clock, which may be fast."""
+    cluster = start_cluster(*NO_REPAIR)
+    volume = Noise(cluster, side=2)
+    cluster.back_up(cluster.dir / "old.db")
+    restore_without_the_others(cluster, cluster.holders[:3])
+    assert volume.put(0) == 200
+    restore_without_the_others(cluster, cluster.holders[3:])
+    assert volume.put(1) == 200
+    cluster.run("dataset delete", "noise")
+    only_these_run(cluster, cluster.holders)
+    assert "so it is kept" in cluster.run("recover", check=False).stdout
+    volume.assert_reads_back([0])

@@ -9,6 +9,7 @@ import pytest
 
 from catalog_records import lose_catalog, records
 from harness import Cluster, StartCluster, dlvr, wait_for
+from node_protocol import field
 from record_release import DRAINED
 from test_forgetful_catalog import (
     SERIES,
@@ -38,6 +39,10 @@ def await_memory(cluster: Cluster) -> None:
         before = wait_for(lambda: memory_of(cluster), "the gateway's note")
         cluster.run("token create", user)
         wait_for(lambda before=before: memory_of(cluster) != before, "the gateway's next note")
+
+
+def has_newcomers(cluster: Cluster) -> bool:
+    return any(field(record, 30) for record in records(cluster.catalog[0], "dlvr/1/live/directory/holder/").values())
 
 
 def remark_of(cluster: Cluster) -> str:
@@ -71,8 +76,8 @@ GATEWAY_IS_WIPED = pytest.param(
 )
 
 
-@pytest.mark.parametrize("gateway_is", ["intact", GATEWAY_IS_WIPED])
-def test_holders_that_no_older_one_has_heard_of_are_awaited(start_cluster: StartCluster, gateway_is: str) -> None:
+@pytest.mark.parametrize("gateway_is", ["intact", "wiped"])
+def test_holders_take_uploads_only_once_older_ones_know_them(start_cluster: StartCluster, gateway_is: str) -> None:
     cluster = start_cluster(*NO_REPAIR)
     for node in cluster.nodes:
         node.wipe()
@@ -81,6 +86,10 @@ def test_holders_that_no_older_one_has_heard_of_are_awaited(start_cluster: Start
     only_these_run(cluster, cluster.holders[3:])
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    assert saved.put(0) == 503
+    only_these_run(cluster, cluster.holders[:5])
+    wait_for(lambda: not has_newcomers(cluster), "the older holders to note the new ones")
     only_these_run(cluster, cluster.holders[:3])
     saved.put_all()
     await_memory(cluster)
@@ -204,7 +213,6 @@ def test_a_drain_files_no_block_under_another_time(start_cluster: StartCluster) 
     assert ready_times(cluster) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no holder notes a retirement")
 def test_a_retirement_outlasts_a_restore(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     staying, retired = cluster.gateways
@@ -236,7 +244,6 @@ def test_one_group_does_not_settle_what_was_deleted(start_cluster: StartCluster,
         assert answer.status == 409 and answer.json()["reason"] == "not_recovered"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="new holders count as wiped ones")
 def test_new_holders_do_not_prolong_a_cold_start(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=8)
     old, new, others = cluster.holders[:6], cluster.holders[6:], cluster.catalog + cluster.gateways
@@ -258,5 +265,4 @@ def test_new_holders_do_not_prolong_a_cold_start(start_cluster: StartCluster) ->
     for holder in old[:2] + old[3:]:
         holder.restart()
     cluster.wait_until_serving()
-    if noise.put(1) != 200:
-        pytest.fail("it is still recovering")
+    assert noise.put(1) == 200

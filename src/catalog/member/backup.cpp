@@ -7,6 +7,8 @@
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
 #include "catalog/member/snapshot_check.h"
+#include "catalog/records/etcd_json.h"
+#include "catalog/records/keys.h"
 #include "common/base/fault.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
@@ -107,6 +109,14 @@ fs::path file_to_replace(const fs::path& file) {
   return target;
 }
 
+// The earlier back-up may have what the catalog has yet to get back.
+void require_not_lost(const NodeConfig& config, const std::string& address) {
+  const auto question = nlohmann::json::parse(etcd_json::range_request({keys::kLost}));
+  if (!wait_for(call_member(config, address, "/v3/kv/range", question)).contains("kvs")) return;
+  throw Fault(FaultKind::unavailable, "recovering",
+              "the catalog is recovering from a loss, so it replaces no earlier backup: wait, or name a new file");
+}
+
 }  // namespace
 
 void back_up_catalog(const NodeConfig& config, const fs::path& file) {
@@ -122,10 +132,12 @@ void back_up_catalog(const NodeConfig& config, const fs::path& file) {
     if (!wait_for(has_quorum(config, address))) continue;  // It would give an old snapshot.
     size_t unchecked = 0;
     try {
+      if (fs::exists(target)) require_not_lost(config, address);
       fetch_snapshot(config, address, snapshot);
       unchecked = check_snapshot(snapshot);
       require_restorable(snapshot, draft);
     } catch (const Fault& fault) {
+      if (fault.reason == "recovering") throw;
       problem = fault.what();
       fmt::print(stderr, "passing over the member at {}: {}\n", address, problem);
       fs::remove(snapshot);

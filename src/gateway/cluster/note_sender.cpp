@@ -238,6 +238,7 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
     note.set_deleted(true);
     *note.mutable_stamp() = deletion.stamp();
     note.set_proof(proof);
+    note.set_authority(authority_);
   }
   if (is_sound && !request.notes().empty()) request.set_is_sound(true);
   if (is_sound && request.notes().empty()) request.set_closes_gaps(noted.has_gaps);

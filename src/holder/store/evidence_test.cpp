@@ -92,6 +92,18 @@ TEST(DatasetNotes, ADeletionCoversOnlyTheStampsThatItKnew) {
   EXPECT_FALSE(is_deleted_after(true, 1000));
 }
 
+TEST(DatasetNotes, ADeletionOfAnEarlierReleaseOrSiteIsSignedAnew) {
+  FaultyDisk disk;
+  DatasetNotes notes(disk);
+  wire::KeepDatasetNotes request = note_of(7, 0, "", true);
+  for (const uint64_t authority : {0, 1, 2}) {
+    request.mutable_notes(0)->set_authority(authority);
+    request.mutable_notes(0)->set_proof(std::string(authority, 's'));
+    EXPECT_EQ(notes.keep(request).authorities().at(7), authority);
+    EXPECT_EQ(notes.read(7).proof().size(), authority);
+  }
+}
+
 TEST(DatasetNotes, OneThatCannotBeReadIsNeitherNoneNorReplacedByARecoveringCatalog) {
   FaultyDisk disk;
   DatasetNotes(disk).keep(note_of(7, 0, "", true));

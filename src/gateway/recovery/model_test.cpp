@@ -1,0 +1,479 @@
+// Draws histories of a small cluster, and takes each decision with the recovery's own functions. What surrounds those,
+// the messages and the transactions, is modelled: each step happens at once, and no gateway remembers anything.
+// journal/generations.md says which histories are left out.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
+#include "gateway/access/roll_call.h"
+#include "gateway/cluster/newcomers.h"
+#include "gateway/recovery/deletion_verdict.h"
+#include "gateway/recovery/found_blocks.h"
+#include "gateway/recovery/verdict.h"
+
+namespace dlvr {
+namespace {
+
+constexpr int kSteps = 120, kSeeds = 3000, kMostHolders = 10, kBlocks = 3;
+
+enum class OldRule {
+  none,
+  deletion_covers_everything,
+  deletion_covers_earlier_clock_times,
+  write_off_lasts_for_ever,
+  emptied_holder_is_a_witness,
+  emptied_holder_is_whole_at_once,
+  newcomer_takes_uploads,
+  leaver_takes_uploads,
+};
+
+using Block = std::pair<DatasetId, BlockId>;
+using Ids = std::set<HolderId>;
+
+struct Note {
+  bool is_deleted = false;
+  DatasetStamp stamp;
+};
+
+struct ModelHolder {
+  bool is_up = true, has_gaps = true, is_refilling = true;
+  std::map<DatasetId, Note> notes;
+  std::set<std::pair<Block, Fingerprint>> copies;  // A content's fingerprint is the step that uploaded it.
+  Ids known, leavers;
+  std::set<int> lost_tokens;
+};
+
+struct ModelCatalog {
+  Directory directory;  // For its generation, write-offs and deletions, and whether it is recovering.
+  std::map<DatasetId, DatasetEntry> datasets;
+  std::map<Block, Fingerprint> blocks;
+  Ids members, newcomers, leavers, listed, with_gaps, refilling;
+  std::map<int, Revision> tokens;
+  std::set<int> lost_tokens;
+};
+
+int group_of(HolderId holder) { return holder % kCopies; }
+
+size_t groups_of(const Ids& holders) {
+  std::set<int> groups;
+  for (const HolderId holder : holders) groups.insert(group_of(holder));
+  return groups.size();
+}
+
+bool are_most_of(const Ids& all, const Ids& some) { return is_majority_of({all.begin(), all.end()}, some); }
+
+class History {
+ public:
+  History(int seed, OldRule rule) : random_(seed), rule_(rule) {}
+
+  // Gives the first promise that it breaks, or nothing.
+  std::string run() {
+    for (size_t count = kCopies + draw(5); count > 0; --count) add_holder();
+    commit(plan_check);
+    for (step_ = 1; step_ <= kSteps && broken_.empty(); ++step_) {
+      settle();
+      take_step();
+    }
+    for (ModelHolder& holder : holders_) holder.is_up = true;
+    settle();
+    check_the_end();
+    return broken_;
+  }
+
+ private:
+  size_t draw(size_t count) { return random_() % count; }
+  template <class Items>
+  auto& one_of(Items& items) {
+    return *std::next(items.begin(), static_cast<int>(draw(items.size())));
+  }
+
+  void require(bool holds, const char* promise) {
+    if (!holds && broken_.empty()) broken_ = std::string(promise) + " at step " + std::to_string(step_);
+  }
+
+  void commit(const std::function<void(Txn&)>& plan) {
+    Txn txn;
+    plan(txn);
+    ++revision_;
+    for (const auto& put : txn.puts) directory_.apply({.key = put.key, .value = put.value, .revision = revision_});
+    for (const auto& range : txn.deletes) directory_.apply({.key = range.key, .revision = revision_, .deleted = true});
+    catalog_.listed = catalog_.with_gaps = catalog_.refilling = {};
+  }
+
+  Ids members(const std::function<bool(HolderId)>& is_wanted) const {
+    Ids found;
+    for (const HolderId id : catalog_.members) {
+      if (!catalog_.leavers.contains(id) && is_wanted(id)) found.insert(id);
+    }
+    return found;
+  }
+  Ids up() const {
+    return members([this](HolderId id) { return holders_[id].is_up; });
+  }
+  bool is_given_up(HolderId id) const {
+    return rule_ == OldRule::write_off_lasts_for_ever ? was_written_off(directory_, id)
+                                                      : is_written_off(directory_, id);
+  }
+  Ids counted() const {
+    return members([this](HolderId id) { return !is_given_up(id); });
+  }
+
+  RecoveryVerdict verdict() const {
+    std::vector<HolderStanding> standings;
+    std::set<int> short_groups;
+    for (const HolderId id : members([](HolderId) { return true; })) {
+      HolderStanding& standing = standings.emplace_back(HolderStanding{std::to_string(id), group_of(id)});
+      if (catalog_.listed.contains(id)) standing.listing = HolderStanding::listed;
+      if (!holders_[id].is_up) standing.presence = HolderStanding::absent;
+      if (is_given_up(id)) {
+        const bool accepts = directory_.write_offs.holders().at(id).loss_accepted();
+        standing.write_off = accepts ? HolderStanding::loss_accepted : HolderStanding::written_off;
+      }
+      if (rule_ == OldRule::emptied_holder_is_a_witness) continue;
+      standing.has_gaps = catalog_.with_gaps.contains(id);
+      if (catalog_.refilling.contains(id) && rule_ != OldRule::emptied_holder_is_whole_at_once)
+        short_groups.insert(group_of(id));
+    }
+    return judge_recovery(standings, directory_.is_lost, short_groups);
+  }
+
+  // What users and operators do, and what happens to them.
+
+  void take_step() {
+    using Step = void (History::*)();
+    static constexpr std::array<Step, 20> kChoices = {
+        &History::create,    &History::upload,     &History::upload,      &History::upload,      &History::upload,
+        &History::remove,    &History::edit_token, &History::switch_some, &History::switch_some, &History::switch_some,
+        &History::start_all, &History::wipe,       &History::repair,      &History::add_holder,  &History::drain,
+        &History::back_up,   &History::go_back,    &History::go_back,     &History::cut_power,   &History::write_off};
+    (this->*one_of(kChoices))();
+  }
+
+  void restamp(DatasetEntry& dataset) {
+    if (rule_ == OldRule::deletion_covers_everything) return;
+    if (rule_ != OldRule::deletion_covers_earlier_clock_times) return stamp(dataset, directory_);
+    const uint32_t clock = step_ + draw(2) * kSteps;  // One gateway's is fast.
+    dataset.stamp.edits[0] = std::max(dataset.stamp.edits[0] + 1, clock);
+  }
+
+  void create() {
+    if (catalog_.datasets.size() > 1 || (directory_.recovering && !verdict().knows_names)) return;
+    DatasetEntry& dataset = catalog_.datasets[step_];
+    dataset.created = ++revision_;
+    restamp(dataset);
+  }
+
+  void upload() {
+    if (catalog_.datasets.empty()) return;
+    auto& [id, dataset] = one_of(catalog_.datasets);
+    const Block block(id, draw(kBlocks));
+    if (catalog_.blocks.contains(block) || is_closed(directory_, dataset)) return;
+    if (directory_.recovering && !directory_.is_lost) return;  // Left out: see the journal.
+    if (directory_.is_lost && !verdict().knows_leavers && rule_ != OldRule::leaver_takes_uploads) return;
+    const std::vector<HolderId> homes = choose_homes();
+    if (homes.size() < kCopies) return;
+    if (!dataset.stamp.edits.contains(directory_.generation)) restamp(dataset);
+    spread();
+    for (const HolderId home : homes) holders_[home].copies.emplace(block, step_);
+    catalog_.blocks[block] = step_;
+    require(accepts_loss_ || !confirmed_.contains(block), "a saved block was replaced");
+    const auto has_left = [this](HolderId home) { return drained_.contains(home); };
+    require(accepts_loss_ || !std::ranges::all_of(homes, has_left), "a block was saved on drained holders alone");
+    confirmed_[block] = step_;
+    uploads_.push_back(block);
+    deleted_.erase(id);
+  }
+
+  std::vector<HolderId> choose_homes() {
+    std::map<int, std::vector<HolderId>> by_group;
+    for (const HolderId id : up()) {
+      if (!catalog_.newcomers.contains(id)) by_group[group_of(id)].push_back(id);
+    }
+    std::vector<HolderId> homes;
+    homes.reserve(by_group.size());
+    for (auto& [group, holders] : by_group) homes.push_back(one_of(holders));
+    return homes;
+  }
+
+  void remove() {
+    if (catalog_.datasets.empty() || (directory_.is_lost && !verdict().knows_deletions)) return;
+    const DatasetId id = one_of(catalog_.datasets).first;
+    record_deletion(id, catalog_.datasets.at(id).stamp.for_deletion_in(directory_.generation));
+    deleted_at_[id] = step_;
+    std::erase_if(confirmed_, [id](const auto& entry) { return entry.first.first == id; });
+    if (are_most_of(counted(), up()) && !directory_.recovering && directory_.write_offs.holders().empty())
+      deleted_.insert(id);
+  }
+
+  void record_deletion(DatasetId id, DatasetStamp stamp) {
+    directory_.deleted[id] = std::move(stamp);
+    catalog_.datasets.erase(id);
+    std::erase_if(catalog_.blocks, [id](const auto& entry) { return entry.first.first == id; });
+  }
+
+  void edit_token() {
+    if (catalog_.tokens.empty()) {
+      catalog_.tokens[static_cast<int>(step_)] = ++revision_;
+      return;
+    }
+    const int token = catalog_.tokens.extract(catalog_.tokens.begin()).key();
+    catalog_.lost_tokens.insert(token);
+    if (are_most_of(counted(), up())) revoked_tokens_.insert(token);
+  }
+
+  void switch_some() {
+    const bool by_age = draw(2) == 0, parity = draw(2) == 0;
+    for (size_t id = 0; id < holders_.size(); ++id)
+      holders_[id].is_up = by_age ? (id < kCopies) == parity : draw(3) > 0;
+  }
+
+  void start_all() {
+    for (ModelHolder& holder : holders_) holder.is_up = true;
+  }
+
+  // Never a block's or a note's last copy.
+  void wipe() {
+    const HolderId victim = draw(holders_.size());
+    const auto is_whole = [](const ModelHolder& holder) { return holder.is_up && !holder.is_refilling; };
+    if (directory_.recovering || drained_.contains(victim)) return;
+    if (std::ranges::all_of(counted(), [&](HolderId id) { return is_whole(holders_[id]); }) && counted() == up() &&
+        directory_.write_offs.holders().empty() && catalog_.members.size() == holders_.size()) {
+      holders_[victim] = {};
+      if (draw(2) == 0) go_back();
+    }
+  }
+
+  void repair() {
+    const std::vector<HolderId> homes = choose_homes();
+    if (directory_.recovering || homes.size() < kCopies || !copy_all_to(homes)) return;
+    for (const HolderId id : up()) holders_[id].is_refilling = false;
+  }
+
+  bool copy_all_to(const std::vector<HolderId>& homes) {
+    const Ids sources = up();
+    return std::ranges::all_of(catalog_.blocks, [&](const auto& entry) {
+      const std::pair copy(entry.first, entry.second);
+      if (std::ranges::none_of(sources, [&](HolderId id) { return holders_[id].copies.contains(copy); })) return false;
+      for (const HolderId home : homes) holders_[home].copies.insert(copy);
+      return true;
+    });
+  }
+
+  void add_holder() {
+    // Left out: one that joins after a back-up, while there is no dataset.
+    if (holders_.size() < kMostHolders && (step_ == 0 || !catalog_.datasets.empty())) holders_.emplace_back();
+  }
+
+  void drain() {
+    Ids staying = counted(), keepers = up();
+    if (directory_.recovering || staying.empty()) return;
+    const HolderId leaver = staying.extract(staying.begin()).value();
+    keepers.erase(leaver);
+    std::erase_if(keepers, [this](HolderId id) { return catalog_.newcomers.contains(id); });
+    if (!are_most_of(staying, keepers) || groups_of(keepers) < kCopies) return;
+    if (!copy_all_to({keepers.begin(), keepers.end()})) return;
+    catalog_.leavers.insert(leaver);
+    drained_.insert(leaver);
+  }
+
+  void back_up() { backups_.push_back(catalog_); }
+
+  // By a restore, or to old images.
+  void go_back() {
+    if (backups_.empty()) return;
+    catalog_ = one_of(backups_);
+    commit(draw(2) == 0 ? plan_restore : plan_check);
+    switch_some();
+  }
+
+  void cut_power() { commit(plan_check); }
+
+  void write_off() {
+    if (!directory_.recovering) return;
+    const bool accepts = may_accept_loss_ && draw(2) == 0;
+    accepts_loss_ |= accepts;
+    for (const HolderId id : members([this](HolderId member) { return !catalog_.listed.contains(member); })) {
+      record::WriteOffs::WriteOff& write_off = (*directory_.write_offs.mutable_holders())[id];
+      write_off.set_generation(directory_.generation);
+      write_off.set_loss_accepted(accepts);
+    }
+  }
+
+  // What the cluster does by itself.
+
+  void settle() {
+    for (size_t id = 0; id < holders_.size(); ++id) {
+      if (holders_[id].is_up && catalog_.members.insert(id).second && step_ > 1) catalog_.newcomers.insert(id);
+    }
+    for (const HolderId id : up()) catalog_.leavers.insert(holders_[id].leavers.begin(), holders_[id].leavers.end());
+    for (const HolderId id : up()) catalog_.members.insert(holders_[id].known.begin(), holders_[id].known.end());
+    const bool had_more = recover_tokens() + recover_datasets() + recover_blocks() > 0;
+    if (had_more) commit(plan_loss);
+    for (const HolderId id : up()) {
+      directory_.write_offs.mutable_holders()->erase(id);
+      catalog_.listed.insert(id);
+      if (holders_[id].has_gaps) catalog_.with_gaps.insert(id);
+      if (holders_[id].is_refilling) catalog_.refilling.insert(id);
+    }
+    if (directory_.recovering && verdict().is_over)
+      commit([](Txn& txn) { txn.deletes = {{keys::kRecovering}, {keys::kLost}}; });
+    spread();
+    // An accepted loss that took nothing excuses no later one.
+    if (!directory_.recovering && directory_.write_offs.holders().empty() && has_all_blocks() && !has_rivals())
+      accepts_loss_ = false;
+  }
+
+  int recover_tokens() {
+    int found = 0;
+    for (const HolderId id : up()) {
+      for (const int token : holders_[id].lost_tokens) found += is_in_force(token);
+    }
+    return found;
+  }
+
+  bool is_in_force(int token) const {
+    return catalog_.tokens.contains(token) && catalog_.tokens.at(token) > directory_.tokens_void_revision;
+  }
+
+  int recover_datasets() {
+    std::map<DatasetId, std::vector<DeletionWitness>> witnesses;
+    std::map<DatasetId, DatasetStamp> stamps;
+    for (const HolderId holder : up()) {
+      for (const auto& [id, note] : holders_[holder].notes) {
+        if (note.is_deleted) witnesses[id].push_back({group_of(holder), note.stamp, true});
+        stamps[id].merge(note.is_deleted ? DatasetStamp() : note.stamp);
+      }
+    }
+    int found = 0;
+    for (auto& [id, stamp] : stamps) {
+      if (directory_.deleted.contains(id) && directory_.deleted.at(id).covers(stamp)) continue;
+      if (catalog_.datasets.contains(id)) stamp.merge(catalog_.datasets.at(id).stamp);
+      if (judge_deletion(witnesses[id], stamp) == DeletionVerdict::holds) {
+        record_deletion(id, proven_stamp(witnesses[id], stamp));
+        ++found;
+      } else if (!catalog_.datasets.contains(id) || catalog_.datasets.at(id).stamp != stamp) {
+        directory_.deleted.erase(id);
+        catalog_.datasets[id].stamp = stamp;
+        ++found;
+      }
+    }
+    return found;
+  }
+
+  int recover_blocks() {
+    std::map<DatasetId, std::vector<FoundCopy>> copies;
+    for (const HolderId id : up()) {
+      for (const auto& [block, content] : holders_[id].copies) {
+        if (catalog_.datasets.contains(block.first) && !catalog_.blocks.contains(block))
+          copies[block.first].push_back({block.second, content, id, true});
+      }
+    }
+    int found = 0;
+    for (const auto& [id, of_dataset] : copies) {
+      const BlockTable unsaved({id, 0}, {.shape = {16 * kBlocks, 16, 16}, .block = 16}, 1);
+      for (const FoundBlock& block : choose_blocks(unsaved, of_dataset, {}).clear) {
+        catalog_.blocks[{id, block.block}] = block.fingerprint;
+        ++found;
+      }
+    }
+    return found;
+  }
+
+  void spread() {
+    for (const HolderId id : up()) tell(id);
+    std::vector<OlderHolder> older;
+    Ids aware;
+    for (const HolderId id : counted()) {
+      if (catalog_.newcomers.contains(id)) continue;
+      older.push_back({group_of(id), holders_[id].is_up});
+      if (holders_[id].is_up) aware.insert(id);
+    }
+    const bool is_left_out = groups_of(aware) < kCopies;
+    if (rule_ == OldRule::newcomer_takes_uploads || (is_newcomer_known(older) && !is_left_out))
+      catalog_.newcomers.clear();
+  }
+
+  void tell(HolderId id) {
+    ModelHolder& holder = holders_[id];
+    holder.known.insert(catalog_.members.begin(), catalog_.members.end());
+    holder.leavers.insert(catalog_.leavers.begin(), catalog_.leavers.end());
+    holder.lost_tokens.insert(catalog_.lost_tokens.begin(), catalog_.lost_tokens.end());
+    for (const auto& [dataset, entry] : catalog_.datasets) holder.notes[dataset] = {false, entry.stamp};
+    for (const auto& [dataset, stamp] : directory_.deleted) {
+      Note& note = holder.notes[dataset];
+      if (note.is_deleted ? !note.stamp.covers(stamp) : stamp.covers(note.stamp)) note = {true, stamp};
+    }
+    std::erase_if(holder.copies, [&](const auto& copy) {
+      const DatasetId dataset = copy.first.first;
+      const bool is_dropped = holder.notes[dataset].is_deleted;
+      require(!is_dropped || copy.second < deleted_at_[dataset], "a deletion destroyed a later upload");
+      return is_dropped;
+    });
+    if (directory_.recovering) return;
+    holder.has_gaps = false;
+    if (step_ == 1) holder.is_refilling = false;
+  }
+
+  bool has_all_blocks() const {
+    return std::ranges::all_of(confirmed_, [this](const auto& entry) {
+      return catalog_.blocks.contains(entry.first) && catalog_.blocks.at(entry.first) == entry.second;
+    });
+  }
+
+  // Whether some block was saved twice.
+  bool has_rivals() const { return uploads_.size() > std::set(uploads_.begin(), uploads_.end()).size(); }
+
+  void check_the_end() {
+    require(!directory_.recovering, "the recovery did not end with every holder up");
+    require(accepts_loss_ || has_all_blocks(), "a saved block was denied");
+    for (const DatasetId id : deleted_)
+      require(may_accept_loss_ || !catalog_.datasets.contains(id), "a deletion was undone");
+    for (const int token : revoked_tokens_) require(!is_in_force(token), "a revoked token works");
+  }
+
+  std::mt19937_64 random_;
+  const OldRule rule_;
+  const bool may_accept_loss_ = draw(2) == 0;
+  uint64_t step_ = 0;
+  Revision revision_ = 0;
+  std::vector<ModelHolder> holders_;
+  ModelCatalog catalog_;
+  Directory& directory_ = catalog_.directory;
+  std::vector<ModelCatalog> backups_;
+
+  // What users and the operator were told.
+  std::map<Block, Fingerprint> confirmed_;
+  std::vector<Block> uploads_;
+  std::map<DatasetId, uint64_t> deleted_at_;  // The last step that asked for it.
+  std::set<DatasetId> deleted_;
+  std::set<int> revoked_tokens_;
+  Ids drained_;
+  bool accepts_loss_ = false;
+  std::string broken_;
+};
+
+std::string first_broken_promise(OldRule rule) {
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    const std::string broken = History(seed, rule).run();
+    if (!broken.empty()) return broken + " of seed " + std::to_string(seed);
+  }
+  return "";
+}
+
+TEST(RecoveryModel, BreaksNoPromise) { EXPECT_EQ(first_broken_promise(OldRule::none), ""); }
+
+TEST(RecoveryModel, FindsTheBugOfEachOldRule) {
+  using enum OldRule;
+  for (const OldRule rule :
+       {deletion_covers_everything, deletion_covers_earlier_clock_times, write_off_lasts_for_ever,
+        emptied_holder_is_a_witness, emptied_holder_is_whole_at_once, newcomer_takes_uploads, leaver_takes_uploads}) {
+    const std::string broken = first_broken_promise(rule);
+    std::cout << "old rule " << static_cast<int>(rule) << ": " << broken << '\n';
+    EXPECT_NE(broken, "");
+  }
+}
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,57 @@
+"""A member whose write old images have outvoted cannot hide their cold start. See journal/recovering.md."""
+
+from __future__ import annotations
+
+from pathlib import Path
+
+from harness import StartCluster, etcdctl, http_call, pause_together, wait_for
+from test_cold_starts import assert_comes_back, put_back, resume_helpers, start_with_a_stalled_helper
+from test_forgetful_catalog import only_these_run
+from test_unheard_holders import NO_REPAIR
+from uploads import Noise, in_parallel, is_saved
+
+
+def test_a_member_whose_term_old_images_repeat_hides_no_loss(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """It takes their log for the sequel of its own. Two members miss both elections, and never restart."""
+    cluster = start_cluster(*NO_REPAIR)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    gateway, laggards, (outvoted, *old) = cluster.gateways[0], cluster.catalog[:2], cluster.catalog[2:]
+    known = Noise(cluster, side=1, name="known")
+    for member in old:
+        member.snapshot()
+    pause_together(laggards)
+    for member in outvoted, *old:  # So that no message will wait in the laggards' sockets.
+        member.restart()
+    wait_for(lambda: is_saved(known.put(0)), "the catalog")
+    only_these_run(cluster, cluster.holders[:3])
+    wait_for(lambda: is_saved(saved.put(0)), "the upload")
+    gateway.wipe()
+    outvoted.pause()
+    put_back(old)
+    only_these_run(cluster, cluster.holders[3:])
+    start_with_a_stalled_helper(old, tmp_path)
+    for member in laggards:
+        member.resume()
+    member = wait_for(lambda: next((one for one in old if etcdctl(one, "get", "x").returncode == 0), None), "a quorum")
+    in_parallel(lambda _: etcdctl(member, "del", "x"), range(60))  # The new log becomes the longer one.
+    outvoted.resume()
+    for _ in range(4):  # After a split vote the terms differ, and it never follows.
+        if etcdctl(outvoted, "del", "x").returncode == 0:
+            break
+
+    logged = gateway.log.stat().st_size
+    gateway.restart()
+
+    def serves_or_has_given_up() -> bool:
+        has_given_up = b"the catalog is not working" in gateway.log.read_bytes()[logged:]
+        return has_given_up or http_call(gateway.status_url, "GET", "/healthz").status == 200
+
+    wait_for(serves_or_has_given_up, "the gateway")
+    metrics = gateway.metrics()
+    assert metrics["dlvr_holders_ready"] == 0 or metrics["dlvr_recovering"], "it has believed the unmarked catalog"
+    assert not is_saved(other.put(0))
+
+    outvoted.kill()
+    resume_helpers(old)
+    cluster.wait_until_serving()
+    assert_comes_back(cluster, saved, other)
