@@ -89,7 +89,8 @@ def test_a_deletion_spares_the_uploads_of_a_generation_that_it_never_knew(start_
     assert volume.put(0) == 200
     restore_without_the_others(cluster, cluster.holders[3:])
     assert volume.put(1) == 200
-    cluster.run("dataset delete", "noise")
+    cluster.run("dataset delete", "noise", check=False)  # It cannot tell most holders.
+    assert volume.get(1).status == 404
     only_these_run(cluster, cluster.holders)
     assert "so it is kept" in cluster.run("recover", check=False).stdout
     volume.assert_reads_back([0])

@@ -80,7 +80,11 @@ def test_all_timesteps_are_all_or_none(start_cluster: StartCluster) -> None:
 
     assert [statistics(timesteps="all").status, statistics().status, statistics(timestep=1).status] == [409, 409, 200]
     assert derive("short", "run * 2") != 0
-    Noise(cluster, side=1, name="fresh").put_all()
+    fresh = Noise(cluster, side=1, name="fresh")
+    assert fresh.put(0) == 503  # Only the absent three might know that the others were drained.
+    only_these_run(cluster, cluster.holders[2:])
+    assert cluster.run("recover", check=False).returncode == 3
+    fresh.put_all()
     assert derive("twice", "fresh * 2") == 0
     only_these_run(cluster, cluster.holders)
     await_recovery(cluster)

@@ -26,10 +26,17 @@ Async<> require_kept_by_most(const Context& context, const Session& session,
                              std::function<std::set<HolderId>()> keepers) {
   for (const Time deadline = Clock::now() + kPatience;; co_await sleep_for(kLookAgain)) {
     const Witnesses present = counted_holders(context, session);
-    if (context.roster.members().empty() || is_majority_of(present, keepers())) co_return;
+    Witnesses steady;
+    for (const HolderId id : present) {
+      if (!context.roster.find(id)->is_part_time()) steady.insert(id);
+    }
+    const auto are_enough = [&](const std::set<HolderId>& holders) {
+      return is_majority_of(present, holders) && (steady.empty() || is_majority_of(steady, holders));
+    };
+    if (context.roster.members().empty() || are_enough(keepers())) co_return;
     std::set<HolderId> up(present.begin(), present.end());
     std::erase_if(up, [&](HolderId id) { return context.roster.find(id)->has_failed(); });
-    if (Clock::now() < deadline && is_majority_of(present, up)) continue;
+    if (Clock::now() < deadline && are_enough(up)) continue;
     throw Fault(FaultKind::unavailable, "unsettled",
                 "the change is in force, but too few holders have noted it for it to outlast a loss of the catalog: "
                 "start them or write them off (`dlvr recover --write-off`), and repeat the call");

@@ -179,6 +179,7 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
     HolderStanding& holder = holders.emplace_back(by_id[id]);
     holder.name = member.link->name;
     holder.group = member.group;
+    holder.is_part_time = member.is_part_time();
     holder.presence = member.has_failed() ? std::max(holder.presence, HolderStanding::absent) : HolderStanding::up;
   }
   std::ranges::sort(holders, {}, &HolderStanding::name);

@@ -16,7 +16,9 @@
 namespace dlvr {
 namespace {
 
-constexpr int kSteps = 120, kSeeds = 3000, kMostHolders = 10, kBlocks = 3;
+using testing::HasSubstr;
+
+constexpr int kSteps = 40, kSeeds = 20000, kMostHolders = 10, kBlocks = 3;
 
 enum class OldRule {
   none,
@@ -70,13 +72,20 @@ class History {
 
   // Gives the first promise that it breaks, or nothing.
   std::string run() {
-    for (size_t count = kCopies + draw(5); count > 0; --count) add_holder();
+    holders_.resize(kCopies + draw(5));
     commit(plan_check);
-    for (step_ = 1; step_ <= kSteps && broken_.empty(); ++step_) {
+    step_ = 1;
+    settle();
+    create();
+    back_up();
+    const std::vector mixture = draw_mixture();
+    for (step_ = 2; step_ <= kSteps && broken_.empty(); ++step_) {
       settle();
-      take_step();
+      check_denials();
+      (this->*one_of(mixture))();
     }
-    for (ModelHolder& holder : holders_) holder.is_up = true;
+    settle();
+    start_all();
     settle();
     check_the_end();
     return broken_;
@@ -85,7 +94,7 @@ class History {
  private:
   size_t draw(size_t count) { return random_() % count; }
   template <class Items>
-  auto& one_of(Items& items) {
+  std::ranges::range_reference_t<Items> one_of(Items& items) {
     return *std::next(items.begin(), static_cast<int>(draw(items.size())));
   }
 
@@ -141,14 +150,15 @@ class History {
 
   // What users and operators do, and what happens to them.
 
-  void take_step() {
-    using Step = void (History::*)();
-    static constexpr std::array<Step, 20> kChoices = {
-        &History::create,    &History::upload,     &History::upload,      &History::upload,      &History::upload,
-        &History::remove,    &History::edit_token, &History::switch_some, &History::switch_some, &History::switch_some,
-        &History::start_all, &History::wipe,       &History::repair,      &History::add_holder,  &History::drain,
-        &History::back_up,   &History::go_back,    &History::go_back,     &History::cut_power,   &History::write_off};
-    (this->*one_of(kChoices))();
+  // Each history has its own mixture, since a rare kind of step would otherwise undo what the others have set up.
+  std::vector<void (History::*)()> draw_mixture() {
+    std::vector steps = {&History::create, &History::upload, &History::upload, &History::switch_some,
+                         &History::go_back};
+    for (const auto step :
+         {&History::remove, &History::edit_token, &History::start_all, &History::wipe, &History::repair,
+          &History::add_holders, &History::drain, &History::back_up, &History::cut_power, &History::write_off})
+      steps.insert(steps.end(), draw(3), step);
+    return steps;
   }
 
   void restamp(DatasetEntry& dataset) {
@@ -224,9 +234,11 @@ class History {
   }
 
   void switch_some() {
-    const bool by_age = draw(2) == 0, parity = draw(2) == 0;
-    for (size_t id = 0; id < holders_.size(); ++id)
-      holders_[id].is_up = by_age ? (id < kCopies) == parity : draw(3) > 0;
+    const size_t way = draw(3), triple = draw(holders_.size() / kCopies);
+    for (size_t id = 0; id < holders_.size(); ++id) {
+      bool& is_up = holders_[id].is_up;
+      is_up = std::array{!is_up, id / kCopies == triple, draw(3) > 0}[way];
+    }
   }
 
   void start_all() {
@@ -235,14 +247,11 @@ class History {
 
   // Never a block's or a note's last copy.
   void wipe() {
-    const HolderId victim = draw(holders_.size());
-    const auto is_whole = [](const ModelHolder& holder) { return holder.is_up && !holder.is_refilling; };
-    if (directory_.recovering || drained_.contains(victim)) return;
-    if (std::ranges::all_of(counted(), [&](HolderId id) { return is_whole(holders_[id]); }) && counted() == up() &&
-        directory_.write_offs.holders().empty() && catalog_.members.size() == holders_.size()) {
-      holders_[victim] = {};
-      if (draw(2) == 0) go_back();
-    }
+    const auto is_refilling = [](const ModelHolder& holder) { return holder.is_refilling; };
+    if (directory_.recovering || !directory_.write_offs.holders().empty()) return;
+    if (std::ranges::any_of(holders_, is_refilling)) return;
+    one_of(holders_) = {};
+    if (draw(2) == 0) go_back();
   }
 
   void repair() {
@@ -261,21 +270,20 @@ class History {
     });
   }
 
-  void add_holder() {
-    // Left out: one that joins after a back-up, while there is no dataset.
-    if (holders_.size() < kMostHolders && (step_ == 0 || !catalog_.datasets.empty())) holders_.emplace_back();
+  void add_holders() {
+    if (holders_.size() + kCopies <= kMostHolders) holders_.insert(holders_.end(), kCopies, {.is_up = false});
   }
 
+  // All those that are down.
   void drain() {
-    Ids staying = counted(), keepers = up();
-    if (directory_.recovering || staying.empty()) return;
-    const HolderId leaver = staying.extract(staying.begin()).value();
-    keepers.erase(leaver);
-    std::erase_if(keepers, [this](HolderId id) { return catalog_.newcomers.contains(id); });
-    if (!are_most_of(staying, keepers) || groups_of(keepers) < kCopies) return;
-    if (!copy_all_to({keepers.begin(), keepers.end()})) return;
-    catalog_.leavers.insert(leaver);
-    drained_.insert(leaver);
+    Ids staying = up();
+    std::erase_if(staying, [this](HolderId id) { return catalog_.newcomers.contains(id); });
+    if (directory_.recovering || groups_of(staying) < kCopies || !directory_.write_offs.holders().empty()) return;
+    if (!copy_all_to({staying.begin(), staying.end()})) return;
+    for (const HolderId leaver : members([this](HolderId id) { return !holders_[id].is_up; })) {
+      catalog_.leavers.insert(leaver);
+      drained_.insert(leaver);
+    }
   }
 
   void back_up() { backups_.push_back(catalog_); }
@@ -291,10 +299,9 @@ class History {
   void cut_power() { commit(plan_check); }
 
   void write_off() {
-    if (!directory_.recovering) return;
     const bool accepts = may_accept_loss_ && draw(2) == 0;
     accepts_loss_ |= accepts;
-    for (const HolderId id : members([this](HolderId member) { return !catalog_.listed.contains(member); })) {
+    for (const HolderId id : members([this](HolderId member) { return !holders_[member].is_up; })) {
       record::WriteOffs::WriteOff& write_off = (*directory_.write_offs.mutable_holders())[id];
       write_off.set_generation(directory_.generation);
       write_off.set_loss_accepted(accepts);
@@ -425,9 +432,16 @@ class History {
   // Whether some block was saved twice.
   bool has_rivals() const { return uploads_.size() > std::set(uploads_.begin(), uploads_.end()).size(); }
 
+  void check_denials() {
+    for (const auto& [block, content] : confirmed_) {
+      const bool is_denied = !directory_.recovering && !catalog_.blocks.contains(block);
+      require(accepts_loss_ || !is_denied, "a saved block was denied");
+    }
+  }
+
   void check_the_end() {
     require(!directory_.recovering, "the recovery did not end with every holder up");
-    require(accepts_loss_ || has_all_blocks(), "a saved block was denied");
+    require(accepts_loss_ || has_all_blocks(), "a saved block did not come back");
     for (const DatasetId id : deleted_)
       require(may_accept_loss_ || !catalog_.datasets.contains(id), "a deletion was undone");
     for (const int token : revoked_tokens_) require(!is_in_force(token), "a revoked token works");
@@ -454,25 +468,29 @@ class History {
   std::string broken_;
 };
 
-std::string first_broken_promise(OldRule rule) {
-  for (int seed = 0; seed < kSeeds; ++seed) {
+std::string first_broken_promise(OldRule rule, int seeds = kSeeds) {
+  for (int seed = 0; seed < seeds; ++seed) {
     const std::string broken = History(seed, rule).run();
     if (!broken.empty()) return broken + " of seed " + std::to_string(seed);
   }
   return "";
 }
 
-TEST(RecoveryModel, BreaksNoPromise) { EXPECT_EQ(first_broken_promise(OldRule::none), ""); }
+TEST(RecoveryModel, BreaksNoPromise) { EXPECT_EQ(first_broken_promise(OldRule::none, kSeeds / 4), ""); }
 
-TEST(RecoveryModel, FindsTheBugOfEachOldRule) {
-  using enum OldRule;
-  for (const OldRule rule :
-       {deletion_covers_everything, deletion_covers_earlier_clock_times, write_off_lasts_for_ever,
-        emptied_holder_is_a_witness, emptied_holder_is_whole_at_once, newcomer_takes_uploads, leaver_takes_uploads}) {
-    const std::string broken = first_broken_promise(rule);
-    std::cout << "old rule " << static_cast<int>(rule) << ": " << broken << '\n';
-    EXPECT_NE(broken, "");
-  }
+TEST(RecoveryModel, FindsTheBugsOfOldRulesForDeletions) {
+  for (const OldRule rule : {OldRule::deletion_covers_everything, OldRule::deletion_covers_earlier_clock_times})
+    EXPECT_THAT(first_broken_promise(rule), HasSubstr("a deletion destroyed a later upload"));
+}
+
+TEST(RecoveryModel, FindsTheBugsOfOldRulesForEndingARecovery) {
+  for (const OldRule rule : {OldRule::write_off_lasts_for_ever, OldRule::emptied_holder_is_a_witness,
+                             OldRule::emptied_holder_is_whole_at_once, OldRule::newcomer_takes_uploads})
+    EXPECT_THAT(first_broken_promise(rule), HasSubstr("a saved block was")) << static_cast<int>(rule);
+}
+
+TEST(RecoveryModel, FindsUploadsToDrainedHolders) {
+  EXPECT_THAT(first_broken_promise(OldRule::leaver_takes_uploads), HasSubstr("on drained holders alone"));
 }
 
 }  // namespace

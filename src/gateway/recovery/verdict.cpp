@@ -65,7 +65,14 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
   // Every holder that is up is told of a new dataset. A deletion needs only most of them, in whatever groups.
   verdict.knows_names = has_heard_enough || would_show_any_block;
   const bool awaits_nobody = would_show_any_block && verdict.awaited.empty() && verdict.to_list.empty();
-  verdict.knows_deletions = has_heard_enough || awaits_nobody || (answered > 0 && answered == against);
+  // The part-time holders that answer may all have slept through a deletion. And an old catalog's absences are old.
+  int steady_lead = 0;
+  for (const HolderStanding& holder : holders) {
+    if (!holder.is_part_time && !shows_too_little(holder)) ++steady_lead;
+    if (!holder.is_part_time && may_yet_tell(holder)) --steady_lead;
+  }
+  const bool has_heard_half = has_heard_enough || (answered > 0 && answered == against);
+  verdict.knows_deletions = awaits_nobody || (has_heard_half && steady_lead >= 0);
   verdict.knows_leavers = !is_lost || !could_have_all_copies(holders, may_yet_tell);
   return verdict;
 }

@@ -33,6 +33,19 @@ TEST_F(Verdicts, ACatalogWithoutHoldersKnowsNothing) {
   EXPECT_FALSE(after_cold_start().is_over);
 }
 
+TEST_F(Verdicts, HoldersThatMayHaveSleptThroughADeletionDoNotSettleIt) {
+  start(7, 3);
+  for (int i = 3; i < 7; ++i) holders[i].is_part_time = true;
+  EXPECT_FALSE(after_loss().knows_deletions);
+  holders[0].listing = holders[1].listing = listed;
+  EXPECT_TRUE(after_loss().knows_deletions);
+}
+
+TEST_F(Verdicts, HoldersThatWereAwayAtTheBackupMayKnowOfADeletion) {
+  start(7, 4, long_gone);
+  EXPECT_FALSE(after_loss().knows_deletions);
+}
+
 TEST_F(Verdicts, ALossWaitsForEveryHolderHoweverLongItIsAway) {
   start(600, 1, long_gone);
   EXPECT_FALSE(after_loss().is_over);
