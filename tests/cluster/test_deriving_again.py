@@ -56,6 +56,20 @@ def test_lost_blocks_are_not_restored_with_other_bits_than_an_earlier_release_ga
         client.derive("ten", "10**one")
 
 
+def test_only_this_releases_logarithms_are_carried_on(cluster, client):
+    rho = cluster.call("GET", "/v1/datasets/rho").json()
+    for name, expression in ("old", "log10(rho)"), ("square", "rho**2"):  # Their records name no arithmetic.
+        begun = {"beside": "rho", "timesteps": 1, "expression": expression, "inputs": [rho["id"]]}
+        assert cluster.call("PUT", f"/v1/datasets/{name}", begun).status < 300
+    client.derive("new", "log10(rho)")
+    client.append("rho", VALUES, first_timestep=1)
+    with pytest.raises(dlvr.Refused, match="another release"):
+        client.derive("old", "log10(rho)")
+    for name, expression in ("new", "log10(rho)"), ("square", "rho**2"):
+        client.derive(name, expression)
+        np.testing.assert_array_equal(client.voxels(name, timestep=1), client.voxels(name, timestep=0))
+
+
 def test_a_repeat_does_not_outlive_a_deletion(cluster, client):
     client.derive("twice", "2 * rho")
     client.append("rho", VALUES, first_timestep=1)

@@ -124,3 +124,12 @@ def test_a_number_is_read_to_the_bit(cluster, ingest):
     ingest(name := next(NAMES), "--append", "--time", "0.781472", "--spacing", "1,0.783387,1", "a.npy")
     dataset = cluster.call("GET", f"/v1/datasets/{name}").json()
     assert (dataset["times"], dataset["spacing"]) == ([0.781472], [1, 0.783387, 1])
+
+
+def test_numbers_that_were_once_read_a_bit_off_still_match(cluster, ingest):
+    np.save("a.npy", RAMP)
+    name, misread = next(NAMES), float(np.nextafter(0.002877, 1))
+    for spacing, time in (misread, misread), (0.002877, 0.002877), (0.002877, 1):
+        assert ingest(name, "--append", "--time", time, "--spacing", f"1,1,{spacing}", "a.npy")[0] == 0
+    assert cluster.call("GET", f"/v1/datasets/{name}").json()["times"] == [misread, 1]
+    np.testing.assert_array_equal(read_back(cluster, name, 1), RAMP)

@@ -28,6 +28,7 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
                       record.time_units()};
   description.beside = record.beside();
   description.expression = record.expression();
+  description.arithmetic = record.arithmetic();
   description.inputs = {record.inputs().begin(), record.inputs().end()};
   if (record.has_conversion()) {
     const record::Conversion& how = record.conversion();
@@ -110,6 +111,7 @@ std::string DatasetEntry::encode() const {
   }
   record.set_beside(description.beside);
   record.set_expression(description.expression);
+  record.set_arithmetic(description.arithmetic);
   record.mutable_inputs()->Add(description.inputs.begin(), description.inputs.end());
   record.set_family(family);
   if (!stamp.edits.empty()) *record.mutable_stamp() = to_wire(stamp);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
+#include <functional>
 #include <regex>
 #include <set>
 
@@ -15,8 +17,11 @@ namespace {
 
 [[noreturn]] void clash(const std::string& message) { throw Fault(FaultKind::conflict, "dataset_exists", message); }
 
+// Releases up to 0.4.0 could read a number in an option one bit off.
+bool is_typed_alike(double has, double wanted) { return std::nextafter(has, wanted) == wanted; }
+
 void require_same_time(const std::vector<double>& times, size_t timestep, double wanted) {
-  if (times[timestep] == wanted) return;
+  if (is_typed_alike(times[timestep], wanted)) return;
   clash(fmt::format("times: the dataset has {} for timestep {}, not {}", times[timestep], timestep, wanted));
 }
 
@@ -70,6 +75,10 @@ void require_same_fields(const Dataset& dataset, Dataset wanted) {
           (dataset.expression.empty() ? "loaded" : "derived as " + dataset.expression));
   if (dataset.inputs != wanted.inputs)
     clash("inputs: it was derived from earlier datasets of those names. Delete it first.");
+  for (const auto place : {&Geometry::origin, &Geometry::spacing}) {
+    if (std::ranges::equal(dataset.geometry.*place, wanted.geometry.*place, is_typed_alike))
+      wanted.geometry.*place = dataset.geometry.*place;
+  }
   if (is_same_unit(wanted.time_units, dataset.time_units)) wanted.time_units = dataset.time_units;
   if (is_same_unit(wanted.length_units, dataset.length_units)) wanted.length_units = dataset.length_units;
   if (are_spelt_alike(wanted.units, dataset.units)) wanted.units = dataset.units;
@@ -222,7 +231,9 @@ uint32_t AppendRequest::add_to(Dataset& dataset) const {
 }
 
 uint32_t AppendRequest::add_times_to(std::vector<double>& times) const {
-  const size_t first = std::ranges::find(times, times_.front()) - times.begin();
+  auto known = std::ranges::find(times, times_.front());
+  if (known == times.end()) known = std::ranges::find_if(times, std::bind_front(is_typed_alike, times_.front()));
+  const size_t first = known - times.begin();
   for (size_t timestep = first; const double time : times_) {
     if (timestep == times.size()) {
       // Times may fall, as redshifts do, but they keep their direction. Only two that come together can show that they

@@ -23,6 +23,7 @@ struct Dataset {
   std::string beside;                    // The dataset whose holders it was told to share. May be empty.
   std::string expression;                // If it is derived,
   std::vector<DatasetId> inputs;         // and from these.
+  uint32_t arithmetic = 0;               // The version that derives it. Only the catalog knows it.
   bool operator==(const Dataset&) const = default;
 };
 

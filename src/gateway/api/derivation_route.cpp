@@ -12,9 +12,18 @@ namespace {
 // Of the time, roughly.
 constexpr double kCheckingShare = 0.05;
 
+// Raise it when a function's bits change. 1 made logarithms and powers exact.
+constexpr uint32_t kArithmetic = 1;
+
+bool has_changed_bits(const wire::Formula::Step& step) {
+  using wire::Formula;
+  return std::ranges::count(std::array{Formula::EXP, Formula::LOG, Formula::LOG10, Formula::POWER}, step.operation()) >
+         0;
+}
+
 struct Derivation {
   Derivation() = default;
-  Derivation(std::string name, const Json& json) : dataset{.name = std::move(name)} {
+  Derivation(std::string name, const Json& json) : dataset{.name = std::move(name), .arithmetic = kArithmetic} {
     const JsonField request(json);
     request.allow_only({"expression", "field", "units", "timesteps", "progress"});
     validate_name(dataset.name);
@@ -73,6 +82,12 @@ struct Derivation {
       if (!dataset.times.empty()) dataset.times.resize(before.timesteps);
     }
     require_same_description(before, earlier.description.timesteps, dataset);
+    if (before.arithmetic != kArithmetic && !timesteps.empty() &&
+        std::ranges::any_of(formula.steps(), has_changed_bits)) {
+      throw Fault(FaultKind::conflict, "dataset_exists",
+                  "expression: another release began this dataset, and rounded logarithms and powers otherwise. Derive "
+                  "it under a new name, or delete it first.");
+    }
     return growth;
   }
 
