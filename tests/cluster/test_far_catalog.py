@@ -13,10 +13,9 @@ from member_proxy import Relay, proxies_for
 from uploads import Noise, is_saved
 
 FENCE = "dlvr/1/live/directory/fence"
-MAY_STARVE = pytest.mark.xfail(strict=False, raises=AssertionError, reason="queued commits can outlast the gap")
 
 
-@pytest.mark.parametrize(("writers", "delay_s"), [(1, 0.3), pytest.param(4, 1.2, marks=MAY_STARVE)])
+@pytest.mark.parametrize(("writers", "delay_s"), [(1, 0.3), (4, 1.2)])
 def test_uploads_get_between_the_fences_of_frequent_audits(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, writers: int, delay_s: float
 ) -> None:

@@ -6,6 +6,8 @@
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "catalog/records/summary_page.h"
+#include "common/net/parallel.h"
+#include "common/net/result_by.h"
 
 namespace dlvr {
 namespace {
@@ -29,8 +31,9 @@ Fault no_such_dataset(const std::string& name) {
 }
 
 Async<std::vector<ChangeOutcome>> BlockWriter::write(DatasetPtr dataset, uint32_t timestep,
-                                                     std::vector<BlockChange> changes) {
+                                                     std::vector<BlockChange> changes, WriteHooks hooks) {
   const auto request = std::make_shared<Request>();
+  request->hooks = std::move(hooks);
   request->unsettled = changes.size();
   request->outcomes.resize(changes.size());
   request->changes = std::move(changes);
@@ -106,7 +109,15 @@ Async<> BlockWriter::write_some(const DatasetEntry& dataset, TimestepKey timeste
 void BlockWriter::apply_request(std::span<const Item> items, const record::Fence& fence, bool is_closed,
                                 Drafts& drafts) {
   using enum ChangeOutcome;
-  std::vector<ChangeOutcome>& outcomes = items.front().request->outcomes;
+  Request& request = *items.front().request;
+  try {
+    if (request.hooks.require_wanted) request.hooks.require_wanted();
+  } catch (const Fault&) {
+    request.failure = std::current_exception();
+    request.settled.notify_all();
+  }
+  if (request.failure) return;
+  std::vector<ChangeOutcome>& outcomes = request.outcomes;
   Drafts before;
   for (const Item& item : items) {
     const uint32_t number = item.change().block / kPageBlocks;
@@ -114,13 +125,38 @@ void BlockWriter::apply_request(std::span<const Item> items, const record::Fence
     if (item.change().is_joint) before.try_emplace(number, draft);
     outcomes[item.index] = apply(item.change(), fence, is_closed, draft.page, draft.summaries);
   }
-  if (before.empty() || std::ranges::count(outcomes, done) == std::ssize(outcomes)) return;
+  if (before.empty() || std::ranges::count(outcomes, done) == std::ssize(outcomes)) {
+    const auto is_done = [&](const Item& item) { return outcomes[item.index] == done; };
+    if (request.hooks.on_commit && std::ranges::any_of(items, is_done)) request.hooks.on_commit();
+    return;
+  }
   for (auto& [number, draft] : before) drafts[number] = std::move(draft);
   const bool has_conflict = std::ranges::count(outcomes, conflict) > 0;
   for (ChangeOutcome& outcome : outcomes) {
     if (has_conflict && outcome != conflict) outcome = skipped;
     if (outcome == done) outcome = fenced;
   }
+}
+
+// Here, just before the commit, because changes that went back into the queue could meet the next fence for ever.
+Async<> BlockWriter::confirm_fenced(const Pages& pages, const record::Fence& fence, Revision raised_at,
+                                    Duration patience) {
+  std::set<std::shared_ptr<Request>> fenced;
+  for (const auto& [numbers, items] : pages) {
+    for (const Item& item : items) {
+      if (item.request->hooks.confirm_again && is_fenced(item.change(), fence)) fenced.insert(item.request);
+    }
+  }
+  if (fenced.empty()) co_return;
+  co_await catalog_.reach(raised_at);
+  const Time deadline = Clock::now() + patience;
+  const std::function confirm_one = [&](size_t) -> Async<> {
+    const std::shared_ptr<Request> request = fenced.extract(fenced.begin()).value();
+    const std::function confirm = [request](size_t) { return request->hooks.confirm_again(); };
+    const std::optional<uint64_t> round = co_await result_by(deadline, confirm);
+    for (BlockChange& change : request->changes) change.fence_round = std::max(change.fence_round, round.value_or(0));
+  };
+  co_await for_each_index(fenced.size(), fenced.size(), confirm_one);
 }
 
 Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey timestep, const Pages& pages) {
@@ -135,12 +171,15 @@ Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey time
     wanted.push_back({keys::of(keys::kReplicas, keys::Page{timestep, number})});
     if (has_saves) wanted.push_back({keys::of(keys::kSummaries, keys::Page{timestep, number})});
   }
+  const Time began = Clock::now();
   const Snapshot snapshot = co_await catalog_.etcd().read(wanted);
   std::map<std::string, KeyValue> found;
   for (size_t i = 0; i < wanted.size(); ++i) found[wanted[i].key] = only(snapshot.ranges.at(i));
   if (!dataset.is_continued_by(found[dataset_key])) throw no_such_dataset(dataset.description.name);
   record::Fence fence;
   parse_record(found[keys::kFence].value, fence);
+  // A slow holder costs the others no more than that read has.
+  co_await confirm_fenced(pages, fence, found[keys::kFence].revision, Clock::now() - began);
   Directory state;
   state.apply(found[keys::kRecovering]);
 

@@ -4,7 +4,6 @@
 #include <cstring>
 
 namespace dlvr {
-namespace {
 
 bool is_fenced(const BlockChange& change, const record::Fence& fence) {
   return std::ranges::any_of(change.replicas, [&](HolderId holder) {
@@ -12,8 +11,6 @@ bool is_fenced(const BlockChange& change, const record::Fence& fence) {
            fence.raised_in(holder) > change.fence_round;
   });
 }
-
-}  // namespace
 
 Fault damaged_record(const std::string& what) {
   return {FaultKind::unavailable, "bad_record", "the catalog has a record that this version cannot read: " + what};

@@ -56,6 +56,8 @@ enum class ChangeOutcome {
   skipped,   // It is joint, and another has a conflict.
 };
 
+bool is_fenced(const BlockChange& change, const record::Fence& fence);
+
 // `summaries` is the page of the same number, and is not touched by a move.
 ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, bool is_closed, ReplicasPage& page,
                     std::string& summaries);

@@ -25,19 +25,32 @@ void Allowance::Claim::when_granted(std::function<void()> granted) {
   allowance_.grant_waiting();
 }
 
+void Allowance::Claim::belongs_to(const std::string& writer) {
+  const size_t bytes = granted_bytes_;
+  allowance_.set_granted(*this, 0);
+  writer_ = writer;
+  allowance_.set_granted(*this, bytes);
+  allowance_.grant_waiting();
+}
+
 void Allowance::set_granted(Claim& claim, size_t bytes) {
   const size_t before = std::exchange(claim.granted_bytes_, bytes);
   if (before == bytes) return;
   free_bytes_ = free_bytes_ + before - bytes;
-  size_t& of_host = granted_bytes_[claim.host_];
-  of_host = of_host - before + bytes;
-  if (of_host == 0) granted_bytes_.erase(claim.host_);
+  for (const std::string& host : {claim.host_, std::string()}) {
+    size_t& held = granted_bytes_[{claim.writer_, host}];
+    held = held - before + bytes;
+    if (held == 0) granted_bytes_.erase({claim.writer_, host});
+  }
 }
 
 bool Allowance::is_within_share(const Claim& claim) const {
-  const auto host = granted_bytes_.find(claim.host_);
-  const size_t of_others = host == granted_bytes_.end() ? 0 : host->second - claim.granted_bytes_;
-  return of_others + claim.wanted_bytes_ <= share_bytes_;
+  const size_t more = claim.wanted_bytes_ - claim.granted_bytes_, left = free_bytes_ - std::min(more, free_bytes_);
+  const auto is_within = [&](const std::string& host, size_t share) {
+    const auto held = granted_bytes_.find({claim.writer_, host});
+    return held == granted_bytes_.end() || held->second == claim.granted_bytes_ || held->second + more <= share;
+  };
+  return is_within(claim.host_, left) && (claim.writer_.empty() || is_within("", 3 * left));
 }
 
 void Allowance::grant_waiting() {

@@ -1,5 +1,6 @@
-// Shares a fixed number of bytes among connections, first come first served. One host's connections get no more than
-// `share_bytes`, and others overtake those that wait for that. No I/O.
+// Shares a fixed number of bytes among connections, first come first served. A writer who holds some gets more
+// only up to three times what that leaves for others, and on one host only up to as much. Others overtake those that
+// wait for their share. No I/O.
 #pragma once
 
 #include <cstddef>
@@ -23,6 +24,10 @@ class Allowance {
     // Gives up everything, and any wait.
     void clear();
 
+    // Until then, only its host limits it.
+    void belongs_to(const std::string& writer);
+    const std::string& writer() const { return writer_; }
+
     bool is_waiting() const { return granted_ != nullptr; }
 
     // Calls `granted` once all that was added fits, which may be now. One call may wait at a time.
@@ -33,20 +38,21 @@ class Allowance {
 
     Allowance& allowance_;
     const std::string host_;
+    std::string writer_;
     size_t wanted_bytes_ = 0, granted_bytes_ = 0;
     std::function<void()> granted_;
   };
 
-  Allowance(size_t bytes, size_t share_bytes) : share_bytes_(share_bytes), free_bytes_(bytes) {}
+  explicit Allowance(size_t bytes) : free_bytes_(bytes) {}
 
  private:
   void grant_waiting();
   void set_granted(Claim& claim, size_t bytes);
   bool is_within_share(const Claim& claim) const;
 
-  const size_t share_bytes_;
   size_t free_bytes_;
-  std::map<std::string, size_t> granted_bytes_;  // By host.
+  // By writer and host, with each writer's total under the empty host.
+  std::map<std::pair<std::string, std::string>, size_t> granted_bytes_;
   std::list<Claim*> waiting_;
 };
 

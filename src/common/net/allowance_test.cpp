@@ -14,7 +14,7 @@ class AllowanceTest : public testing::Test {
     claim.when_granted([this, name] { granted_ += name; });
   }
 
-  Allowance allowance_{100, 60};
+  Allowance allowance_{100};
   Allowance::Claim a_{allowance_, "a"}, b_{allowance_, "b"}, c_{allowance_, "c"};
   std::string granted_;
 };
@@ -36,7 +36,21 @@ TEST_F(AllowanceTest, OneHostCannotTakeItAllOrHoldUpOthers) {
   want(b_, 40, 'b');
   EXPECT_EQ(granted_, "ab");
   a_.remove(40);
+  EXPECT_EQ(granted_, "ab");
+  b_.remove(40);
+  a_.remove(10);
   EXPECT_EQ(granted_, "abA");
+}
+
+TEST_F(AllowanceTest, WritersOnManyHostsLeaveRoomForAnother) {
+  std::list<Allowance::Claim> stalled;
+  for (int host = 0; host < 100; ++host) {
+    stalled.emplace_back(allowance_, std::to_string(host)).belongs_to(host % 2 == 0 ? "ada" : "bo");
+    want(stalled.back(), 2, '.');
+  }
+  a_.belongs_to("cy");
+  want(a_, 10, 'a');
+  EXPECT_EQ(granted_.back(), 'a');
 }
 
 TEST_F(AllowanceTest, WhoeverHasTheirBytesCarriesOnWhileOthersWait) {

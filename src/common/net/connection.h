@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "common/net/async.h"
@@ -43,6 +44,8 @@ class Connection {
   virtual const Identity& peer() const = 0;
   // The IP address that the peer's packets come from.
   virtual const std::string& peer_host() const = 0;
+  // A peer without a certificate has shown this writer's grant. One writer's connections have one share of the node.
+  virtual void belongs_to(const std::string& writer) = 0;
 
   // One way. Never blocks or throws, and does nothing on a closed connection. Whatever is sent in one turn of the loop
   // leaves in one write.
@@ -54,16 +57,20 @@ class Connection {
   template <class Reply>
   Async<Parcel<Reply>> call(const Protobuf& request, Lane lane, Duration timeout, Attachment attachment = {}) {
     Parcel<Reply> reply;
-    reply.attachment = co_await exchange(request, reply.message, lane, timeout, false, std::move(attachment));
+    reply.attachment =
+        co_await exchange(request, reply.message, lane, timeout, false, std::move(attachment), std::stop_token());
     co_return reply;
   }
 
   // A call on the bulk lane that may take any time, however many others share the link. It times out once `patience`
-  // has passed with no bulk arriving, and none leaving ahead of the request or as part of it.
+  // has passed with no bulk arriving, and none leaving ahead of the request or as part of it. It ends at once,
+  // with the reason "stopped", if `stop` is requested on the loop.
   template <class Reply>
-  Async<Parcel<Reply>> transfer(const Protobuf& request, Duration patience, Attachment attachment = {}) {
+  Async<Parcel<Reply>> transfer(const Protobuf& request, Duration patience, Attachment attachment = {},
+                                std::stop_token stop = {}) {
     Parcel<Reply> reply;
-    reply.attachment = co_await exchange(request, reply.message, Lane::bulk, patience, true, std::move(attachment));
+    reply.attachment =
+        co_await exchange(request, reply.message, Lane::bulk, patience, true, std::move(attachment), stop);
     co_return reply;
   }
 
@@ -71,7 +78,8 @@ class Connection {
   template <class Reply>
   Async<Parcel<Reply>> scavenge(const Protobuf& request, Duration patience) {
     Parcel<Reply> reply;
-    reply.attachment = co_await exchange(request, reply.message, Lane::background, patience, true, Attachment());
+    reply.attachment =
+        co_await exchange(request, reply.message, Lane::background, patience, true, Attachment(), std::stop_token());
     co_return reply;
   }
 
@@ -79,7 +87,8 @@ class Connection {
   template <class Reply>
   Async<Parcel<Reply>> fetch(const Protobuf& request, Duration patience) {
     Parcel<Reply> reply;
-    reply.attachment = co_await exchange(request, reply.message, Lane::control, patience, true, Attachment());
+    reply.attachment =
+        co_await exchange(request, reply.message, Lane::control, patience, true, Attachment(), std::stop_token());
     co_return reply;
   }
 
@@ -111,7 +120,7 @@ class Connection {
 
  private:
   virtual Async<Attachment> exchange(const Protobuf& request, Protobuf& reply, Lane lane, Duration timeout,
-                                     bool is_transfer, Attachment attachment) = 0;
+                                     bool is_transfer, Attachment attachment, std::stop_token stop) = 0;
 };
 
 using ConnectionPtr = std::shared_ptr<Connection>;

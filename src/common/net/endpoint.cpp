@@ -185,28 +185,32 @@ struct Endpoint::State {
     }
   }
 
-  // The oldest gives way, so that those who have no grant cannot keep loaders out.
-  bool drop_stranger() {
-    const auto is_stranger = [](const auto& connection) { return connection->is_open() && connection->is_stranger(); };
-    const auto oldest = std::ranges::find_if(connections, is_stranger);
-    if (oldest == connections.end()) return false;
-    (*oldest)->close();
-    return true;
-  }
-
-  // A host that has most of the loaders' connections gives its idlest up for a caller from elsewhere.
-  bool drop_past_share(const std::string& caller) {
-    std::map<std::string, std::vector<TlsConnection*>> by_host;
+  // Oldest first: the open connections without a certificate that have the commonest key, of those that have one.
+  std::vector<TlsConnection*> largest_crowd(const std::function<std::string(const TlsConnection&)>& key_of) const {
+    std::map<std::string, std::vector<TlsConnection*>> crowds;
     for (const auto& connection : connections) {
       if (connection->is_open() && connection->peer().role == Role::anonymous)
-        by_host[connection->peer_host()].push_back(connection.get());
+        crowds[key_of(*connection)].push_back(connection.get());
     }
-    const auto greedy = std::ranges::find_if(by_host, [&](const auto& host) {
-      return host.first != caller && 2 * host.second.size() > anonymous_connections;
-    });
-    if (greedy == by_host.end()) return false;
-    std::ranges::min(greedy->second, {}, &TlsConnection::last_heard)->close();
-    return true;
+    crowds[""].clear();
+    return std::ranges::max_element(crowds, {}, [](const auto& crowd) { return crowd.second.size(); })->second;
+  }
+
+  // Those who have no grant cannot keep loaders out, nor push out another host's before it has shown its own.
+  bool drop_stranger() const {
+    const auto strangers =
+        largest_crowd([](const auto& guest) { return guest.is_stranger() ? guest.peer_host() : ""; });
+    if (!strangers.empty()) strangers.front()->close();
+    return !strangers.empty();
+  }
+
+  // The idlest goes: of another host that has most of the loaders' connections, or else of the writer with the most.
+  bool drop_past_share(const std::string& caller) const {
+    auto greedy =
+        largest_crowd([&](const auto& guest) { return guest.peer_host() == caller ? "" : guest.peer_host(); });
+    if (2 * greedy.size() <= anonymous_connections) greedy = largest_crowd(&TlsConnection::writer);
+    if (!greedy.empty()) std::ranges::min(greedy, {}, &TlsConnection::last_heard)->close();
+    return !greedy.empty();
   }
 
   // At the limit the oldest handshake gives way, so that idle sockets cannot keep real peers out.
@@ -373,6 +377,10 @@ struct Endpoint::State {
 
 Endpoint::Endpoint(asio::io_context& loop, const Credentials& credentials, LinkSettings link)
     : state_(std::make_unique<State>(loop, credentials, link)) {
+  router().on<wire::CancelCall>({Role::holder, Role::gateway, Role::admin, Role::anonymous},
+                                [](const Incoming<wire::CancelCall>& cancel) {
+                                  static_cast<TlsConnection&>(*cancel.from).cancel_served(cancel.message.call());
+                                });
   router().serve<wire::Ping, wire::Ping>({Role::holder, Role::gateway, Role::admin},
                                          [this](Incoming<wire::Ping> ping) -> Async<Parcel<wire::Ping>> {
                                            const Identity& peer = ping.from->peer();

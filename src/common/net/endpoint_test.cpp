@@ -226,6 +226,19 @@ TEST_F(EndpointTest, OneHostsLoadersCannotKeepAnothersOut) {
   EXPECT_EQ(reason_of([&] { introduced(later); }), "no fault");
 }
 
+TEST_F(EndpointTest, OneWritersLoadersCannotKeepAnothersOut) {
+  Endpoint& holder = add_holder();
+  let_guests_in(holder);
+  std::string writer = "bo";
+  holder.on_accept([&](const ConnectionPtr& loader) { loader->belongs_to(std::exchange(writer, "ada")); });
+  const std::string address = holder.listen("127.0.0.1:0", kEveryone, {.anonymous = 3});
+  const auto dial = [&] { return introduced(run(add_guest().dial(address, Role::holder, "h1", kPatience))); };
+  const ConnectionPtr of_bo = dial(), idlest_of_ada = dial(), later = dial();
+  EXPECT_EQ(reason_of(dial), "no fault");
+  EXPECT_EQ(reason_of([&] { introduced(idlest_of_ada); }), "connection_lost");
+  EXPECT_EQ(reason_of([&] { introduced(of_bo); }), "no fault");
+}
+
 TEST_F(EndpointTest, ASharedDialIsReusedUntilItCloses) {
   const std::string address = add_holder().listen("127.0.0.1:0", kEveryone);
   Endpoint& gateway = add_gateway();

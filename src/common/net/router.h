@@ -13,6 +13,7 @@ struct Incoming {
   ConnectionPtr from;
   Message message;
   Attachment attachment;
+  std::stop_token stop;  // Requested once a call of bulk has been given up, or any call's connection has closed.
 };
 
 // Names a message's type on the wire: a hash of its full protobuf name.
@@ -38,8 +39,10 @@ class Router {
   template <class Request, class Reply>
   void serve(Roles allowed, std::function<Async<Parcel<Reply>>(Incoming<Request>)> handler,
              Lane reply_lane = Lane::control) {
-    const auto answer = [handler](ConnectionPtr from, Protobuf& message, Attachment attachment) -> Async<Answer> {
-      Incoming<Request> request{std::move(from), std::move(static_cast<Request&>(message)), std::move(attachment)};
+    const auto answer = [handler](ConnectionPtr from, Protobuf& message, Attachment attachment,
+                                  std::stop_token stop) -> Async<Answer> {
+      Incoming<Request> request{std::move(from), std::move(static_cast<Request&>(message)), std::move(attachment),
+                                std::move(stop)};
       Parcel<Reply> reply = co_await handler(std::move(request));
       co_return Answer{std::make_unique<Reply>(std::move(reply.message)), std::move(reply.attachment)};
     };
@@ -52,7 +55,7 @@ class Router {
     Roles allowed;
     const Protobuf* prototype;
     std::function<void(ConnectionPtr, Protobuf&, Attachment)> notify;
-    std::function<Async<Answer>(ConnectionPtr, Protobuf&, Attachment)> answer;
+    std::function<Async<Answer>(ConnectionPtr, Protobuf&, Attachment, std::stop_token)> answer;
     Lane reply_lane = Lane::control;
   };
 

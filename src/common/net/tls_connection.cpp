@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/net/send_state.h"
+#include "common/net/stoppable_calls.h"
 #include "common/protocol/net.pb.h"
 #include "common/protocol/parsed_size.h"
 
@@ -124,6 +125,7 @@ void TlsConnection::close() {
   scavenger_.reset();
   reserved_.clear();
   for (const auto& [id, call] : waiting_calls_) call->wake.cancel();
+  for (auto& [id, call] : served_calls_) call.request_stop();
   for (auto& observer : std::exchange(close_observers_, {})) on_close(std::move(observer));
 }
 
@@ -152,7 +154,7 @@ void TlsConnection::drop_unsent(SendTag tag) {
 }
 
 Async<Attachment> TlsConnection::exchange(const Protobuf& request, Protobuf& reply, Lane lane, Duration timeout,
-                                          bool is_transfer, Attachment attachment) {
+                                          bool is_transfer, Attachment attachment, std::stop_token stop) {
   const auto self = shared_from_this();
   const uint32_t id = ++last_call_;
   const auto call = std::make_shared<WaitingCall>(asio::steady_timer(shared_.loop));
@@ -161,7 +163,8 @@ Async<Attachment> TlsConnection::exchange(const Protobuf& request, Protobuf& rep
   };
   transmit(lane, Packet::of(PacketKind::call, id, request, std::move(attachment)));
   waiting_calls_[id] = call;
-  for (Time moved = Clock::now(); open_ && !call->answer && Clock::now() < moved + timeout;) {
+  const std::stop_callback wake(stop, [&call] { call->wake.cancel(); });
+  for (Time moved = Clock::now(); open_ && !call->answer && !stop.stop_requested() && Clock::now() < moved + timeout;) {
     const bool was_unsent = is_transfer && framer_.holds(lane, is_request);
     call->wake.expires_at(was_unsent ? std::min(moved + timeout, Clock::now() + kLookAtUnsent) : moved + timeout);
     error_code woken;
@@ -173,6 +176,10 @@ Async<Attachment> TlsConnection::exchange(const Protobuf& request, Protobuf& rep
   if (!call->answer) {
     if (!open_) throw Fault(FaultKind::unavailable, "connection_lost", "the connection to " + peer_.name + " was lost");
     framer_.drop_if(is_request);
+    wire::CancelCall cancel;
+    cancel.set_call(id);
+    if (is_transfer) send(cancel, lane, {}, 0);
+    require_not_stopped(stop);
     throw Fault(FaultKind::unavailable, "timeout", peer_.name + " did not answer in time");
   }
   if (call->answer->header.kind == PacketKind::fault) throw to_fault(*call->answer);
@@ -349,7 +356,8 @@ void TlsConnection::reserve(const PacketHeader& header) {
 
 void TlsConnection::dispatch(Lane lane, Packet packet) {
   if (packet.header.kind == PacketKind::call) {
-    return spawn(shared_.loop, answer(shared_from_this(), lane, std::move(packet)));
+    const auto served = served_calls_.emplace(packet.header.call, std::stop_source());
+    return spawn(shared_.loop, answer(shared_from_this(), lane, std::move(packet), served));
   }
   reserved_.remove(Guest::bytes_held_for(packet.header));
   if (const auto call = waiting_calls_.find(packet.header.call); call != waiting_calls_.end()) {
@@ -358,17 +366,23 @@ void TlsConnection::dispatch(Lane lane, Packet packet) {
   }
 }
 
-Async<> TlsConnection::answer(std::shared_ptr<TlsConnection> self, Lane lane, Packet call) {
+void TlsConnection::cancel_served(uint32_t call) {
+  if (const auto served = served_calls_.find(call); served != served_calls_.end()) served->second.request_stop();
+}
+
+Async<> TlsConnection::answer(std::shared_ptr<TlsConnection> self, Lane lane, Packet call,
+                              ServedCalls::iterator served) {
   const PacketHeader header = call.header;
   Packet reply;
   try {
-    if (++self->served_calls_ > kMaxServedCalls)
+    if (self->served_calls_.size() > kMaxServedCalls)
       throw Fault(FaultKind::over_limit, "too_many_calls", "too many calls at once");
     const Router::Route& route = self->shared_.router.find(header.type, self->peer_.role);
     lane = std::max(lane, route.reply_lane);
     const auto request = parse_for(route, route.answer != nullptr, call);
     call.body = {};
-    Router::Answer result = co_await route.answer(self, *request, std::move(call.attachment));
+    Router::Answer result =
+        co_await route.answer(self, *request, std::move(call.attachment), served->second.get_token());
     reply = Packet::of(PacketKind::reply, header.call, *result.message, std::move(result.attachment));
     self->guest_.note_success();
   } catch (const Fault& fault) {
@@ -377,7 +391,7 @@ Async<> TlsConnection::answer(std::shared_ptr<TlsConnection> self, Lane lane, Pa
     spdlog::error("a call from {} failed: {}", self->peer_.name, error.what());
     reply = to_packet(Fault(FaultKind::unavailable, "internal_error", error.what()), header.call);
   }
-  --self->served_calls_;
+  self->served_calls_.erase(served);
   self->reserved_.remove(Guest::bytes_held_for(header));
   self->transmit(lane, std::move(reply));
 }

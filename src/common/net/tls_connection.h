@@ -1,6 +1,7 @@
 // The one real Connection. Private to net/. Its socket may be on an IoThread, and all else is on the endpoint's loop.
 #pragma once
 
+#include <map>
 #include <unordered_map>
 #include <vector>
 
@@ -25,7 +26,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     Link link;
     // For anonymous peers' messages that are arriving or being handled. A peer that finds it used up is not read from
     // until its turn, so many loaders at once are slowed and not turned away.
-    Allowance anonymous_bytes{size_t{1} << 30, size_t{1} << 29};
+    Allowance anonymous_bytes{size_t{1} << 30};
     BulkGate bulk_gate;
     Scavenger::Crew scavengers;
     std::optional<UplinkMeter> uplink;  // Only a holder has one.
@@ -40,6 +41,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   const Identity& peer() const override { return peer_; }
   const std::string& peer_host() const override { return peer_host_; }
+  void belongs_to(const std::string& writer) override { reserved_.belongs_to(writer); }
   void send(const Protobuf& message, Lane lane, Attachment attachment, SendTag tag) override;
   void drop_unsent(SendTag tag) override;
   size_t unsent_bytes(Lane lane) const override { return framer_.unsent_bytes(lane); }
@@ -53,16 +55,20 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   void on_close(std::function<void()> observer) override;
 
   bool is_stranger() const { return peer_.role == Role::anonymous && guest_.is_stranger(); }
-  bool has_calls() const { return !waiting_calls_.empty() || served_calls_ > 0 || reserved_.is_waiting(); }
+  bool has_calls() const { return !waiting_calls_.empty() || !served_calls_.empty() || reserved_.is_waiting(); }
+  // Empty until belongs_to().
+  const std::string& writer() const { return reserved_.writer(); }
+  void cancel_served(uint32_t call);
 
  private:
+  using ServedCalls = std::multimap<uint32_t, std::stop_source>;
   struct WaitingCall {
     asio::steady_timer wake;
     std::optional<Packet> answer;
   };
 
   Async<Attachment> exchange(const Protobuf& request, Protobuf& reply, Lane lane, Duration timeout, bool is_transfer,
-                             Attachment attachment) override;
+                             Attachment attachment, std::stop_token stop) override;
 
   // Runs `step` when a packet would have crossed the link.
   template <class Step>
@@ -90,7 +96,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   void meter_uplink(const SendState& state);
   void reserve(const PacketHeader& header);
   void dispatch(Lane lane, Packet packet);
-  static Async<> answer(std::shared_ptr<TlsConnection> self, Lane lane, Packet call);
+  static Async<> answer(std::shared_ptr<TlsConnection> self, Lane lane, Packet call, ServedCalls::iterator served);
   void abandon(const Fault& fault);
 
   static constexpr size_t kRecordBytes = 16 << 10;  // The most that one TLS record carries.
@@ -114,7 +120,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   Framer framer_;
   uint32_t last_call_ = 0;
   std::unordered_map<uint32_t, std::shared_ptr<WaitingCall>> waiting_calls_;
-  size_t served_calls_ = 0;
+  ServedCalls served_calls_;
   Guest guest_;  // For an anonymous peer, whose socket is always on the loop.
   Allowance::Claim reserved_{shared_.anonymous_bytes, peer_host_};
   std::vector<std::function<void()>> close_observers_;

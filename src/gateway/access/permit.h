@@ -2,9 +2,11 @@
 
 #include <functional>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "catalog/records/catalog.h"
+#include "common/net/stoppable_calls.h"
 
 namespace dlvr {
 
@@ -26,6 +28,11 @@ struct Terms {
   std::optional<Revision> as_of;
   std::optional<DatasetId> dataset;
   std::function<bool()> is_given_up;
+
+  // For uploads.
+  std::stop_token stop;             // The call has been refused.
+  std::function<void()> on_commit;  // Its blocks are about to be sent to the catalog.
+  std::function<Async<std::shared_ptr<const void>>()> turn_with_holders;  // Held while its voxels go to them.
 };
 
 // What a token lets a call do. A call checks it again after each wait that its caller can prolong, and before each
@@ -60,6 +67,7 @@ class Permit {
   static Fault revoked() { return {FaultKind::unauthenticated, "bad_token", "this token has been revoked"}; }
   void require() const {
     if (is_revoked()) throw revoked();
+    require_not_stopped(terms_.stop);
     if (terms_.is_given_up && terms_.is_given_up()) {
       throw Fault(FaultKind::bad_input, "hung_up", "the caller has closed its connection, so the call is dropped");
     }

@@ -7,6 +7,7 @@
 
 #include "common/protocol/frame_json.h"
 #include "gateway/api/context.h"
+#include "gateway/api/deadline.h"
 
 namespace dlvr {
 
@@ -45,6 +46,7 @@ struct Call {
   std::optional<BlockTraffic::Transfer> transfer;  // Of the block that is the body, or the answer.
   // Sends a line of JSON ahead of the Answer. The status is then 200, and the Answer or the refusal is the last line.
   std::function<Async<>(std::string)> send_line;
+  std::shared_ptr<Deadline> deadline = std::make_shared<Deadline>();
 };
 
 struct Answer {

@@ -31,6 +31,17 @@ Async<Answer> answer_or_outdated(std::shared_ptr<Call> call, Async<Answer> (*ans
   }
 }
 
+// A call that may outlive its exchange.
+struct Detached {
+  static Async<> run(std::shared_ptr<Detached> self, Async<Answer> (*answer)(Call&)) {
+    self->answer = co_await answer(self->call);
+  }
+
+  std::shared_ptr<Caller> caller;
+  Call call;
+  Answer answer;
+};
+
 }  // namespace
 
 std::function<bool()> hang_up_of(Caller& caller) {
@@ -57,6 +68,28 @@ Async<Answer> carry_out(Call& call, Async<Answer> (*answer)(Call&)) {
   if (answered) co_return std::move(*answered);
   throw Fault(FaultKind::unavailable, "outcome_unknown",
               "this change may or may not have been made: the cluster did not confirm it in time");
+}
+
+Async<Answer> answer_in_time(Call& call, Async<Answer> (*answer)(Call&)) {
+  const auto detached = std::make_shared<Detached>(Detached{call.caller.shared_from_this(), std::move(call)});
+  co_await detached->call.deadline->run(*detached->caller, Detached::run(detached, answer));
+  call.transfer = std::move(detached->call.transfer);  // NOLINT(bugprone-use-after-move)
+  co_return std::move(detached->answer);
+}
+
+Async<Answer> save_in_time(Call& call, Async<Answer> (*answer)(Call&)) {
+  const auto may_be_saved = std::make_shared<bool>();
+  Terms terms = call.permit.terms();
+  terms.stop = call.deadline->stop();
+  terms.on_commit = [may_be_saved] { *may_be_saved = true; };
+  call.permit.narrow(std::move(terms));
+  try {
+    co_return co_await answer_in_time(call, answer);
+  } catch (const Fault& fault) {
+    if (!*may_be_saved || fault.kind != FaultKind::unavailable) throw;
+    throw Fault(FaultKind::unavailable, "outcome_unknown",
+                std::string("the blocks may or may not have been saved, so send them again: ") + fault.what());
+  }
 }
 
 }  // namespace dlvr

@@ -127,8 +127,10 @@ class Exchange {
       co_return std::nullopt;
     }
     const size_t most_bytes = co_await admit_body(route, call, stated_bytes);
+    auto arriving = call.deadline->pause();
     if (route.body == Body::block) co_await call.begin_transfer(most_bytes);
     call.body = co_await read_body(most_bytes, call.transfer ? &*call.transfer : nullptr);
+    arriving.reset();
     if (!call.transfer) api_.quotas.count_bytes(permit_.token_hash(), call.body.size() - counted_bytes, Clock::now());
     const bool may_be_late = Clock::now() > awaited_since_ + kShortestRetransmission;
     if (may_be_late && !only_reads_ && route.method != "GET" && !is_pinned(route, call)) co_await require_listener();

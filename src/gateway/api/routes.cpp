@@ -151,15 +151,26 @@ Async<Answer> delete_dataset(Call& call) {
   co_return done();
 }
 
+Async<std::shared_ptr<const void>> turn_with_holders(Call& call) {
+  const auto held = std::make_shared<std::array<std::shared_ptr<const void>, 2>>();
+  held->front() = call.deadline->pause();
+  held->back() = co_await call.transfer->turn_with_holders();
+  co_return held;
+}
+
 Async<Answer> put_block(Call& call) {
-  const FairShare::Share turn = co_await call.transfer->turn_with_holders();
+  Terms terms = call.permit.terms();
+  terms.turn_with_holders = [&call] { return turn_with_holders(call); };
+  call.permit.narrow(std::move(terms));
   co_await call.api.data.save_block(call.upload, std::move(call.body), call.permit);
   co_return done();
 }
 
 Async<Answer> get_block(Call& call) {
   BlockPath path = block_path(call);
-  co_await call.begin_read(co_await call.api.data.transfer_bytes(path));
+  const size_t bytes = co_await call.api.data.transfer_bytes(path);
+  const auto moving = call.deadline->pause();
+  co_await call.begin_read(bytes);
   const FairShare::Share turn = co_await call.transfer->turn_with_holders();
   co_return binary_answer(co_await call.api.data.read_block(path));
 }
@@ -268,30 +279,30 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/resolve", Rights::read, Body::request, post_resolve},
     {"GET", "/v1/colormaps", Rights::read, Body::none, get_colormaps},
     {"POST", "/v1/presets", Rights::read, Body::other, post_preset},
-    {"GET", "/v1/datasets/*/timesteps/*/histogram", Rights::read, Body::none, get_histogram},
+    {"GET", "/v1/datasets/*/timesteps/*/histogram", Rights::read, Body::none, timely<get_histogram>},
     {"GET", "/v1/filler/*", Rights::read, Body::none, get_filler},
     {"GET", "/v1/gateways", Rights::read, Body::none, get_gateways},
     {"DELETE", "/v1/gateways/*", Rights::admin, Body::none, change<retire_gateway>},
     {"DELETE", "/v1/gateways/*/sessions", Rights::admin, Body::none, change<write_off_gateway>},
     {"GET", "/v1/user", Rights::read, Body::none, get_user},
-    {"GET", "/v1/status", Rights::read, Body::none, get_status},
-    {"GET", "/v1/datasets", Rights::read, Body::none, get_datasets},
-    {"GET", "/v1/datasets/*", Rights::read, Body::none, get_dataset},
+    {"GET", "/v1/status", Rights::read, Body::none, timely<get_status>},
+    {"GET", "/v1/datasets", Rights::read, Body::none, timely<get_datasets>},
+    {"GET", "/v1/datasets/*", Rights::read, Body::none, timely<get_dataset>},
     {"PUT", "/v1/datasets/*", Rights::write, Body::other, change<put_dataset>},
     {"DELETE", "/v1/datasets/*", Rights::admin, Body::none, change<delete_dataset>},
     {"POST", "/v1/datasets/*/timesteps", Rights::write, Body::other, change<append_timesteps>},
     {"POST", "/v1/datasets/*/derive", Rights::write, Body::other, post_derivation},
-    {"GET", "/v1/datasets/*/timesteps/*", Rights::read, Body::none, get_timestep},
-    {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, put_block},
-    {"PUT", "/v1/datasets/*/timesteps/*/blocks/*/to/*", Rights::write, Body::block, put_block},
-    {"GET", "/v1/datasets/*/timesteps/*/blocks/*", Rights::read, Body::none, get_block},
-    {"GET", "/v1/datasets/*/timesteps/*/blocks/*/holders", Rights::read, Body::none, get_block_holders},
-    {"GET", "/v1/datasets/*/timesteps/*/voxels", Rights::read, Body::none, get_voxels},
-    {"GET", "/v1/datasets/*/timesteps/*/value", Rights::read, Body::none, get_value},
+    {"GET", "/v1/datasets/*/timesteps/*", Rights::read, Body::none, timely<get_timestep>},
+    {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, saving<put_block>},
+    {"PUT", "/v1/datasets/*/timesteps/*/blocks/*/to/*", Rights::write, Body::block, saving<put_block>},
+    {"GET", "/v1/datasets/*/timesteps/*/blocks/*", Rights::read, Body::none, timely<get_block>},
+    {"GET", "/v1/datasets/*/timesteps/*/blocks/*/holders", Rights::read, Body::none, timely<get_block_holders>},
+    {"GET", "/v1/datasets/*/timesteps/*/voxels", Rights::read, Body::none, timely<get_voxels>},
+    {"GET", "/v1/datasets/*/timesteps/*/value", Rights::read, Body::none, timely<get_value>},
     {"POST", "/v1/reductions", Rights::read, Body::other, post_reduction},
-    {"POST", "/v1/ingest/plan", Rights::write, Body::other, plan_ingest},
-    {"POST", "/v1/ingest/commit", Rights::write, Body::other, commit_ingest},
-    {"GET", "/v1/tokens", Rights::admin, Body::none, get_tokens},
+    {"POST", "/v1/ingest/plan", Rights::write, Body::other, timely<plan_ingest>},
+    {"POST", "/v1/ingest/commit", Rights::write, Body::other, saving<commit_ingest>},
+    {"GET", "/v1/tokens", Rights::admin, Body::none, timely<get_tokens>},
     {"POST", "/v1/tokens", Rights::admin, Body::other, change<post_token>},
     {"DELETE", "/v1/tokens/*", Rights::admin, Body::none, change<delete_token>},
     {"PUT", "/v1/holders/*/revoked", Rights::admin, Body::none, change<revoke_holder>},
@@ -301,6 +312,15 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/recovery", Rights::admin, Body::none, start_recovery},
     {"GET", "/v1/recovery", Rights::admin, Body::none, get_recovery},
     {"POST", "/v1/recovery/write-offs", Rights::admin, Body::other, change<write_off_holders>},
+};
+
+struct ExpectedUpload {
+  static Async<> look_up(DataService& data, std::shared_ptr<ExpectedUpload> self) {
+    self->bytes = co_await data.expected_upload_bytes(self->path);
+  }
+
+  BlockPath path;
+  size_t bytes = 0;
 };
 
 std::vector<std::string_view> segments_of(std::string_view path) {
@@ -340,7 +360,10 @@ Async<size_t> admit_body(const Route& route, Call& call, std::optional<uint64_t>
   call.upload = block_path(call);
   // Whoever has given up on it may have meant an earlier dataset of that name.
   if (!call.upload.dataset_id) call.permit.narrow({.is_given_up = hang_up_of(call.caller)});
-  const size_t wanted = co_await call.api.data.expected_upload_bytes(call.upload);
+  const auto expected = std::make_shared<ExpectedUpload>(ExpectedUpload{call.upload});
+  co_await call.deadline->run(call.caller, ExpectedUpload::look_up(call.api.data, expected));
+  call.upload = expected->path;
+  const size_t wanted = expected->bytes;
   if (stated_bytes.value_or(wanted) != wanted) {
     throw Fault(FaultKind::bad_input, "bad_block",
                 fmt::format("the body must be {} bytes, not {}: block {} as float32, with a margin of {} voxels",

@@ -70,6 +70,7 @@ Async<Answer> get_voxels(Call& call) {
   BlockPath path = path_of(call, options);
   const Geometry geometry = co_await call.api.data.geometry(path);
   const LevelBox box = box_of(options, geometry);
+  const auto moving = call.deadline->pause();
   co_await call.begin_read(box.bytes());
   const FairShare::Share cutting = co_await turn_to_cut(call, box.block_bytes(geometry));
   const FairShare::Share turn = co_await call.transfer->turn_with_holders();

@@ -16,10 +16,15 @@ using Indices = std::vector<size_t>;
 // Fills in the results with these indices, and gives those to try again.
 using Attempt = std::function<Async<Indices>(Indices open, std::vector<Recorded>& results)>;
 
+Indices indices_below(size_t count) {
+  Indices all(count);
+  std::iota(all.begin(), all.end(), 0);
+  return all;
+}
+
 Async<std::vector<Recorded>> try_until_settled(size_t count, const Attempt& attempt) {
   std::vector<Recorded> results(count);
-  Indices open(count);
-  std::iota(open.begin(), open.end(), 0);
+  Indices open = indices_below(count);
   const Time deadline = Clock::now() + kFencedTimeout;
   for (int failures = 0; !open.empty(); ++failures) {
     if (failures > 0) co_await back_off(failures, deadline);
@@ -63,6 +68,17 @@ void refuse_draining(const Roster& roster, const std::vector<BlockChange>& chang
   }
 }
 
+// See WriteHooks.
+Async<uint64_t> confirm_again(Context& context, DatasetPtr dataset, uint32_t timestep, bool is_upload,
+                              std::vector<BlockChange> changes, HolderId adopted) {
+  const uint64_t round = context.catalog.directory().fence.round();
+  std::vector<Recorded> results(changes.size());
+  const Indices all = indices_below(changes.size());
+  co_await confirm(context, *dataset, timestep, is_upload, changes, all, results);
+  refuse_draining(context.roster, changes, all, adopted, results);
+  co_return std::ranges::all_of(results, &Recorded::done) ? round : 0;
+}
+
 // For an upload that had begun before the catalog began to recover.
 Async<> await_opening(Catalog& catalog, const DatasetEntry& dataset) {
   for (const Time deadline = Clock::now() + kClosedPatience; is_closed(catalog.directory(), dataset);) {
@@ -89,7 +105,15 @@ Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset
 
     std::vector<BlockChange> confirmed;
     for (const size_t index : open) confirmed.emplace_back(changes[index]).fence_round = round;
-    const std::vector<ChangeOutcome> outcomes = co_await context.writer.write(dataset, timestep, std::move(confirmed));
+    WriteHooks hooks;
+    hooks.confirm_again =
+        std::bind_front(confirm_again, std::ref(context), dataset, timestep, upload != nullptr, confirmed, adopted);
+    if (upload) {
+      hooks.require_wanted = [target = *upload, &context] { target.require_standing(context.catalog.directory()); };
+      hooks.on_commit = upload->permit.terms().on_commit;
+    }
+    const std::vector<ChangeOutcome> outcomes =
+        co_await context.writer.write(dataset, timestep, std::move(confirmed), std::move(hooks));
     if (std::ranges::count(outcomes, ChangeOutcome::closed) > 0) co_await await_opening(context.catalog, *dataset);
     Indices fenced;
     for (size_t i = 0; i < open.size(); ++i) {

@@ -66,8 +66,10 @@ void require_no_other_content(const BlockTable& block_table, const BlockBatch& b
   }
 }
 
-Async<uint64_t> put_on(Roster& roster, wire::PutBlocks put, Attachment voxels, HolderId holder) {
-  const auto reply = co_await roster.call<wire::Stored>(holder, put, Lane::bulk, transfer_time(voxels.size()), voxels);
+Async<uint64_t> put_on(Roster& roster, wire::PutBlocks put, Attachment voxels, std::stop_token stop, HolderId holder) {
+  require_not_stopped(stop);
+  const auto reply =
+      co_await roster.call<wire::Stored>(holder, put, Lane::bulk, transfer_time(voxels.size()), voxels, stop);
   co_return reply.message.room_bytes();
 }
 
@@ -81,7 +83,8 @@ void add_cube(Context& context, const UploadTarget& target, PreparedBlocks prepa
               std::vector<Pending>& pending) {
   BlockBatch& batch = prepared.batch;
   const Attachment voxels = Attachment::of(std::move(batch.voxels));
-  const auto put = std::bind_front(put_on, std::ref(context.roster), std::move(batch.put), voxels);
+  const auto put =
+      std::bind_front(put_on, std::ref(context.roster), std::move(batch.put), voxels, target.permit.terms().stop);
   const auto writer =
       std::make_shared<ReplicaWriter>(context, put, voxels.size(), preferred, seed_of(target.key(), prepared.cube));
   for (const PackedBlock& packed : batch.blocks)
@@ -89,12 +92,14 @@ void add_cube(Context& context, const UploadTarget& target, PreparedBlocks prepa
 }
 
 // Gives their joint changes, once each is on three holders.
-Async<std::vector<BlockChange>> spread(std::span<const Pending> blocks) {
+Async<std::vector<BlockChange>> spread(const UploadTarget& target, std::span<const Pending> blocks) {
   std::map<ReplicaWriter*, Replicas> replicas;
   std::vector<ReplicaWriter*> writers;
   for (const Pending& block : blocks) {
     if (replicas.try_emplace(block.writer.get()).second) writers.push_back(block.writer.get());
   }
+  const std::stop_callback give_up(target.permit.terms().stop,
+                                   [&writers] { std::ranges::for_each(writers, &ReplicaWriter::give_up); });
   const std::function spread_one = [&](size_t n) -> Async<> {
     const Replicas holders = co_await writers[n]->spread();
     replicas[writers[n]] = holders;
@@ -111,7 +116,7 @@ Async<std::vector<BlockChange>> spread(std::span<const Pending> blocks) {
 
 Async<> record_jointly(Context& context, const UploadTarget& target, std::vector<Pending> blocks) {
   while (!blocks.empty()) {
-    std::vector<BlockChange> changes = co_await spread(blocks);
+    std::vector<BlockChange> changes = co_await spread(target, blocks);
     const std::vector<Recorded> results = co_await record_upload(context, target, std::move(changes));
     std::vector<Pending> unrecorded;
     for (size_t n = 0; n < blocks.size(); ++n) {
@@ -126,7 +131,11 @@ Async<> record_jointly(Context& context, const UploadTarget& target, std::vector
 // Records them in rising order, as many at a time as fit one transaction. Of two uploads of the same blocks, the one
 // that loses the first block in which they differ has then saved only what the other has too.
 Async<> save_in_order(Context& context, const UploadTarget& target, std::vector<Pending> blocks) {
-  co_await spread(blocks);
+  std::shared_ptr<const void> turn;
+  if (const auto& take_turn = target.permit.terms().turn_with_holders) turn = co_await take_turn();
+  target.require_standing(context.catalog.directory());
+  co_await spread(target, blocks);
+  turn.reset();
   std::map<uint32_t, std::vector<Pending>> pages;
   for (Pending& block : blocks) pages[block.change.block / kPageBlocks].push_back(std::move(block));
   for (auto page = pages.begin(); page != pages.end();) {

@@ -80,12 +80,13 @@ class Roster {
   // Connection::call on a holder, or on the bulk lane Connection::transfer. Waits for one that is still being dialled,
   // and gives up as soon as it has failed.
   template <class Reply, class Request>
-  Async<Parcel<Reply>> call(HolderId id, Request request, Lane lane, Duration timeout, Attachment attachment = {}) {
+  Async<Parcel<Reply>> call(HolderId id, Request request, Lane lane, Duration timeout, Attachment attachment = {},
+                            std::stop_token stop = {}) {
     const auto reply = std::make_shared<Parcel<Reply>>();
     const auto owned = std::make_shared<const Request>(std::move(request));
-    const Exchange exchange = [reply, owned, lane, timeout, attachment](ConnectionPtr connection) -> Async<> {
+    const Exchange exchange = [reply, owned, lane, timeout, attachment, stop](ConnectionPtr connection) -> Async<> {
       if (lane == Lane::bulk) {
-        *reply = co_await connection->transfer<Reply>(*owned, timeout, attachment);
+        *reply = co_await connection->transfer<Reply>(*owned, timeout, attachment, stop);
       } else {
         *reply = co_await connection->call<Reply>(*owned, lane, timeout, attachment);
       }

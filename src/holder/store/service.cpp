@@ -31,6 +31,15 @@ wire::CopiesLost lost_notice(std::span<const BlockKey> keys) {
   return notice;
 }
 
+// Work that has waited for the disk is not begun if nobody waits for it any more.
+template <class Work>
+auto unless_stopped(std::stop_token stop, Work work) {
+  return [stop = std::move(stop), work] {
+    require_not_stopped(stop);
+    return work();
+  };
+}
+
 }  // namespace
 
 class StorageService::Parts {
@@ -105,7 +114,8 @@ class StorageService::Parts {
       throw Fault(FaultKind::over_limit, "busy", "the holder's disk is behind");
     queued_put_bytes_ += call.attachment.size();
     const std::shared_ptr<void> dequeue(nullptr, [&](void*) { queued_put_bytes_ -= call.attachment.size(); });
-    const auto work = [&] { put_blocks(store_, call.message, call.attachment.bytes(), workers_.pace); };
+    const auto work =
+        unless_stopped(call.stop, [&] { put_blocks(store_, call.message, call.attachment.bytes(), workers_.pace); });
     co_await workers_.write(work);
     heartbeat_.note_stored();
     co_return stored();
@@ -113,7 +123,7 @@ class StorageService::Parts {
 
   Async<Parcel<wire::BlockCopies>> read(Incoming<wire::ReadBlocks> call) {
     co_await require_right(call, call.message.blocks().of(), wire::StorageGrant::READ);
-    const auto work = [&] { return read_blocks(store_, call.message, workers_.pace); };
+    const auto work = unless_stopped(call.stop, [&] { return read_blocks(store_, call.message, workers_.pace); });
     co_return co_await workers_.read(work);
   }
 
@@ -125,7 +135,7 @@ class StorageService::Parts {
 
   Async<Parcel<wire::RegionCopy>> read_region(Incoming<wire::ReadRegion> call) {
     co_await require_right(call, call.message.region().of(), wire::StorageGrant::READ);
-    const auto work = [&] { return dlvr::read_region(store_, call.message); };
+    const auto work = unless_stopped(call.stop, [&] { return dlvr::read_region(store_, call.message); });
     co_return co_await workers_.read(work);
   }
 
@@ -134,7 +144,8 @@ class StorageService::Parts {
   }
 
   Async<Parcel<wire::Lacking>> read_back(Incoming<wire::ReadBackBlocks> call) {
-    const auto work = [&] { return Parcel<wire::Lacking>{read_back_blocks(store_, call.message, workers_.pace)}; };
+    const auto work = unless_stopped(
+        call.stop, [&] { return Parcel<wire::Lacking>{read_back_blocks(store_, call.message, workers_.pace)}; });
     co_return co_await workers_.read(work);
   }
 

@@ -21,6 +21,7 @@ Async<> WriterLists::require_unrevoked(ConnectionPtr bearer, wire::StorageGrant 
   if (!bearer->is_open()) throw Fault(FaultKind::unavailable, "connection_lost", "the caller is gone, or revoked");
   if (!grant.has_writer()) co_return;
   if (is_void(grant)) throw Fault(FaultKind::forbidden, "bad_grant", "the grant's token has been revoked");
+  bearer->belongs_to(std::to_string(grant.writer()));
   if (loaders_.insert_or_assign(bearer, grant).second) bearer->on_close([this, bearer] { loaders_.erase(bearer); });
 }
 
