@@ -32,7 +32,8 @@ BlockTable::BlockTable(const TimestepKey& key, const Geometry& geometry, int clu
       geometry_(geometry),
       cluster_edge_(cluster_edge),
       fingerprints_(std::make_shared<Paged<Fingerprint>>(geometry.block_count())),
-      replicas_(std::make_shared<Paged<Replicas>>(geometry.block_count())) {}
+      replicas_(std::make_shared<Paged<Replicas>>(geometry.block_count())),
+      hashes_(std::make_shared<Paged<VoxelHash>>(geometry.block_count())) {}
 
 std::shared_ptr<const std::vector<Replicas>> BlockTable::shared_replicas() const {
   if (without_vacancies_) return without_vacancies_;
@@ -51,7 +52,7 @@ void BlockTable::merge(uint32_t page_number, const std::string& bytes, Revision 
   if (page_number >= page_count(replicas_->size())) throw damaged_record("a page beyond its timestep");
   const auto known = page_revisions_->find(page_number);
   if (known != page_revisions_->end() && revision <= known->second) return;
-  const ReplicasPage page = ReplicasPage::decode(bytes, page_size(replicas_->size(), page_number));
+  ReplicasPage page = ReplicasPage::decode(bytes, page_size(replicas_->size(), page_number));
   saved_count_ +=
       std::ranges::count_if(page.replicas, is_saved) - std::ranges::count_if(replicas_->page(page_number), is_saved);
   vacant_count_ += std::ranges::count_if(page.replicas, has_vacancy) -
@@ -60,6 +61,8 @@ void BlockTable::merge(uint32_t page_number, const std::string& bytes, Revision 
     content_ = content_of(fingerprints_->whole());
   }
   overwrite(replicas_, page_number, page.replicas);
+  if (!hashes_->page(page_number).empty()) page.hashes.resize(page.replicas.size());
+  overwrite(hashes_, page_number, page.hashes);
   if (!is_complete() || !has_vacancies()) {
     without_vacancies_.reset();
   } else if (without_vacancies_) {

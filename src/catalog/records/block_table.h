@@ -32,6 +32,10 @@ class BlockTable {
     return replicas().blocks() | std::views::filter([this](BlockId block) { return is_saved(replicas()[block]); });
   }
   BlockKey key_of(BlockId block) const { return {key_, block, fingerprints()[block]}; }
+  // kNoVoxelHash unless the block is saved with that content.
+  VoxelHash hash_of(const BlockKey& key) const {
+    return key == key_of(key.block) ? (*hashes_)[key.block] : kNoVoxelHash;
+  }
 
   BlockId saved_count() const { return saved_count_; }
   bool has_vacancies() const { return vacant_count_ > 0; }
@@ -57,6 +61,7 @@ class BlockTable {
   int cluster_edge_;
   std::shared_ptr<Paged<Fingerprint>> fingerprints_;
   std::shared_ptr<Paged<Replicas>> replicas_;
+  std::shared_ptr<Paged<VoxelHash>> hashes_;
   std::shared_ptr<std::vector<Replicas>> without_vacancies_;  // While it is complete, and has some.
   std::shared_ptr<PageRevisions> page_revisions_ = std::make_shared<PageRevisions>();
   BlockId saved_count_ = 0, vacant_count_ = 0;

@@ -12,7 +12,8 @@
 namespace dlvr {
 namespace {
 
-constexpr size_t kPageBytes = kPageBlocks * (sizeof(Summary) + sizeof(Fingerprint) + 3 * kCopies) + 256;
+constexpr size_t kPageBytes =
+    kPageBlocks * (sizeof(Summary) + sizeof(Fingerprint) + sizeof(VoxelHash) + 3 * kCopies) + 256;
 constexpr size_t kPagesPerTxn = std::min(kMaxTxnOperations / 2 - 2, kMaxTxnBytes / kPageBytes);
 static_assert(kPagesPerTxn >= kPagesOfSummariesPerTxn);
 constexpr Duration kContentionTimeout = std::chrono::seconds(20);

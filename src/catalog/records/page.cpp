@@ -29,6 +29,11 @@ ReplicasPage ReplicasPage::decode(const std::string& bytes, BlockId size) {
       std::cmp_not_equal(record.replicas_size(), size * kCopies)) {
     throw damaged_record("a page of homes");
   }
+  if (!record.hashes().empty()) {
+    if (record.hashes().size() != size * sizeof(VoxelHash)) throw damaged_record("a page's hashes");
+    page.hashes.resize(size);
+    std::memcpy(page.hashes.data(), record.hashes().data(), record.hashes().size());
+  }
   std::ranges::copy(record.fingerprints(), page.fingerprints.begin());
   for (int i = 0; i < record.replicas_size(); ++i) page.replicas[i / kCopies][i % kCopies] = record.replicas(i);
   return page;
@@ -38,6 +43,7 @@ std::string ReplicasPage::encode() const {
   record::ReplicasPage record;
   record.mutable_fingerprints()->Add(fingerprints.begin(), fingerprints.end());
   for (const Replicas& triple : replicas) record.mutable_replicas()->Add(triple.begin(), triple.end());
+  for (const VoxelHash& hash : hashes) record.mutable_hashes()->append(hash.data(), hash.size());
   return record.SerializeAsString();
 }
 
@@ -54,6 +60,10 @@ ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, bool 
   if (is_fenced(change, fence)) return ChangeOutcome::fenced;
   replicas = change.replicas;
   page.fingerprints[slot] = change.fingerprint;
+  if (change.summary && change.hash != kNoVoxelHash) {
+    page.hashes.resize(page.replicas.size());
+    page.hashes[slot] = change.hash;
+  }
   if (change.summary) {
     summaries.resize(page.replicas.size() * sizeof(Summary));
     std::memcpy(summaries.data() + slot * sizeof(Summary), &*change.summary, sizeof(Summary));

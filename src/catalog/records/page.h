@@ -7,6 +7,7 @@
 
 #include "common/base/fault.h"
 #include "common/protocol/catalog.pb.h"
+#include "common/protocol/voxel_hash.h"
 #include "image/score/timestep.h"
 
 namespace dlvr {
@@ -34,6 +35,7 @@ struct ReplicasPage {
 
   std::vector<Fingerprint> fingerprints;
   std::vector<Replicas> replicas;
+  std::vector<VoxelHash> hashes;  // Empty if no block has one.
 };
 
 // Saves a block, or moves a saved one.
@@ -46,6 +48,7 @@ struct BlockChange {
   Replicas from{};                 // To move it: its replicas until now.
   bool is_upload = false;          // It then saves nothing in a dataset that is closed: see recovering.h.
   bool is_joint = false;           // It is made only if all that are written with it are.
+  VoxelHash hash{};                // To save it.
 };
 
 enum class ChangeOutcome {

@@ -1,4 +1,4 @@
-dlvr_folder(protocol USES tiles volume LINKS nlohmann_json::nlohmann_json protobuf::libprotobuf ZLIB::ZLIB)
+dlvr_folder(protocol USES tiles volume LINKS nlohmann_json::nlohmann_json protobuf::libprotobuf ZLIB::ZLIB OpenSSL::Crypto)
 
 file(GLOB protos CONFIGURE_DEPENDS *.proto)
 protobuf_generate(OUT_VAR messages PROTOS ${protos} IMPORT_DIRS ${CMAKE_CURRENT_SOURCE_DIR})

@@ -18,6 +18,7 @@ constexpr Duration kLongestSilence = std::chrono::seconds(5);  // Of a holder th
 struct SavedBlock {
   BlockKey key;
   Replicas replicas;
+  VoxelHash hash;
 };
 
 Async<SavedBlock> look_up(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
@@ -27,7 +28,8 @@ Async<SavedBlock> look_up(Context& context, DatasetPtr dataset, uint32_t timeste
     throw context.denial({FaultKind::not_found, "not_saved", fmt::format("block {} has not been saved", block)},
                          dataset);
   }
-  co_return SavedBlock{block_table.key_of(block), block_table.replicas()[block]};
+  co_return SavedBlock{block_table.key_of(block), block_table.replicas()[block],
+                       block_table.hash_of(block_table.key_of(block))};
 }
 
 std::string without_border(const Geometry& geometry, BlockId block, const Voxels& level) {
@@ -37,14 +39,32 @@ std::string without_border(const Geometry& geometry, BlockId block, const Voxels
   return bytes;
 }
 
-Async<std::string> read_from(Context& context, HolderId holder, Geometry geometry, BlockKey key) {
+Voxels hashed_finest_level(const Geometry& geometry, BlockId block, const VoxelHash& hash,
+                           const Parcel<wire::BlockCopies>& reply) {
+  if (reply.message.copies().empty()) throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
+  auto bytes = reply.attachment.bytes();
+  const CodedCopy copy(geometry, IndexBox::of(geometry.block_at(block)), reply.message.copies(0), 0, kCoarsest, bytes);
+  BlockLevels levels;
+  VoxelHasher hasher;
+  for (Level level = 0; level < kLevels; ++level) {
+    copy.decode(level, levels[level]);
+    hasher.add_level(levels[level].values);
+  }
+  hasher.require(hash);
+  return std::move(levels[0]);
+}
+
+Async<std::string> read_from(Context& context, HolderId holder, Geometry geometry, BlockKey key, VoxelHash hash) {
   wire::ReadBlocks request;
   add_key(*request.mutable_blocks(), key);
+  if (hash != kNoVoxelHash) request.set_coarsest(kCoarsest);
   const Duration timeout = transfer_time(block_bytes(geometry));
   const auto reply = co_await context.roster.fetch<wire::BlockCopies>(holder, request, timeout);
   const auto unpack = [&] {
     return without_border(geometry, key.block,
-                          verified_level(geometry, key, 0, reply.message, reply.attachment.bytes()));
+                          hash == kNoVoxelHash
+                              ? verified_level(geometry, key, 0, reply.message, reply.attachment.bytes())
+                              : hashed_finest_level(geometry, key.block, hash, reply));
   };
   co_return co_await run_on(bulk_threads(), unpack);
 }
@@ -53,9 +73,10 @@ Async<std::string> read_from_any(Context& context, Geometry geometry, SavedBlock
   std::ranges::rotate(saved.replicas, saved.replicas.begin() + saved.key.block % kCopies);
   std::ranges::stable_partition(saved.replicas, [&](HolderId home) { return context.node.fleet().is_live(home); });
   const Duration patience = kPatience + from_seconds(block_bytes(geometry) / kPatientBytesPerSecond);
-  return hedged_read<std::string>(
-      context, saved.replicas, block_bytes(geometry), patience,
-      [&context, geometry, saved](HolderId holder) { return read_from(context, holder, geometry, saved.key); });
+  return hedged_read<std::string>(context, saved.replicas, block_bytes(geometry), patience,
+                                  [&context, geometry, saved](HolderId holder) {
+                                    return read_from(context, holder, geometry, saved.key, saved.hash);
+                                  });
 }
 
 // One that has only just fallen silent is asked again, and one that is up but does not answer leaves it unknown.

@@ -10,6 +10,7 @@
 #include "common/protocol/copy.h"
 #include "gateway/blocks/recording.h"
 #include "gateway/cluster/status.h"
+#include "gateway/repair/copy_order.h"
 #include "gateway/repair/election.h"
 #include "gateway/repair/holder_views.h"
 
@@ -199,7 +200,7 @@ Async<std::vector<BlockChange>> Director::fetch(const CopyJob& job, const Datase
   std::vector<BlockChange> changes;
   for (const BlockId block : job.blocks) {
     const BlockKey key = block_table->key_of(block);
-    add_key(*wanted.mutable_blocks(), key);
+    add_wanted(order, block_table, key);
     changes.push_back({.block = block, .fingerprint = key.fingerprint, .replicas = job.replicas, .from = job.replicas});
     changes.back().replicas[job.place] = job.target;
   }

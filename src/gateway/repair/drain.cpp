@@ -14,6 +14,7 @@
 #include "gateway/access/roll_call.h"
 #include "gateway/cluster/status.h"
 #include "gateway/repair/audit.h"
+#include "gateway/repair/copy_order.h"
 #include "gateway/repair/homes.h"
 #include "gateway/repair/noted_times.h"
 
@@ -177,7 +178,7 @@ Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId hei
     // One call cannot bring two contents of a block.
     for (std::set<BlockId> taken;
          !copies.empty() && taken.size() < batch_size && taken.insert(copies.back().block).second; copies.pop_back()) {
-      add_key(*wanted.mutable_blocks(), copies.back());
+      add_wanted(fetch, context.catalog.replica().find(of), copies.back());
       if (receipts.contains(copies.back())) add_key(*proof.mutable_again(), copies.back());
     }
     // First, since a copy that has arrived is not handed on again.

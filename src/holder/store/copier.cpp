@@ -8,6 +8,7 @@
 #include "common/net/parallel.h"
 #include "common/net/source.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/voxel_hash.h"
 #include "common/tiles/coded_level.h"
 #include "holder/store/assembly.h"
 
@@ -73,7 +74,7 @@ Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order) {
   const auto save = [&](std::span<const NewItem> items) {
     store.put(of, geometry, items, Clock::now(), workers_.pace);
   };
-  const Gathering gathering{geometry, 0, order.grant(), check_index, save};
+  const Gathering gathering{geometry, 0, order.grant(), check_index, save, order.hashes()};
   const auto fetch_set = [&](size_t n) -> Async<> {
     const wire::SourcedBlocks& set = order.wanted(n);
     std::vector<BlockKey> keys = keys_within(set.blocks(), of, geometry);
@@ -157,10 +158,14 @@ void Copier::take_wanted(const Gathering& gathering, const Parcel<wire::BlockCop
       const CodedCopy coded(geometry, IndexBox::of(geometry.block_at(key->block)), copy, gathering.finest, kCoarsest,
                             voxels);
       require_wire(key->fingerprint == fingerprint_of(coded.checksums()), "fingerprint");
+      const auto hash = gathering.hashes.find(key->block);
+      VoxelHasher hasher;
       for (Level level = gathering.finest; level < kLevels; ++level) {
         coded.decode(level, decoded);
         gathering.take_level(coded, key->block, decoded);
+        if (hash != gathering.hashes.end()) hasher.add_level(decoded.values);
       }
+      if (hash != gathering.hashes.end()) hasher.require(voxel_hash_from_wire(hash->second));
       items.push_back({{key->block, 0, coded.checksums()}, coded.levels(), true});
       keys.erase(key);
     }

@@ -21,6 +21,7 @@ class Copier {
     std::string grant;
     std::function<void(const CodedCopy&, BlockId, const Voxels&)> take_level;  // A Fault from it rejects the copy.
     std::function<void(std::span<const NewItem>)> take_batch;
+    google::protobuf::Map<uint32_t, std::string> hashes;  // Those that it must match too.
   };
   using Sources = google::protobuf::RepeatedPtrField<wire::Source>;
 

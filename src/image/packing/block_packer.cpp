@@ -13,7 +13,9 @@ BlockBatch::BlockBatch(const TimestepKey& timestep, const Geometry& geometry) : 
 
 void BlockBatch::add(BlockId block, const IndexBox& box, std::span<const float> values) {
   const BlockLevels levels = cut_levels(geometry, block, box, values);
-  blocks.push_back({block, add_block(put, voxels, block, levels), summarize(geometry, block, levels)});
+  VoxelHasher hasher;
+  for (const Voxels& level : levels) hasher.add_level(level.values);
+  blocks.push_back({block, add_block(put, voxels, block, levels), summarize(geometry, block, levels), hasher.finish()});
 }
 
 Fingerprint fingerprint_block(const Geometry& geometry, BlockId block, const IndexBox& box,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/protocol/storage.pb.h"
+#include "common/protocol/voxel_hash.h"
 #include "common/volume/keys.h"
 #include "image/score/summary.h"
 
@@ -15,6 +16,7 @@ struct PackedBlock {
   BlockId block = 0;
   Fingerprint fingerprint = 0;
   Summary summary;
+  VoxelHash hash{};
 };
 
 // Blocks of one timestep, cut into levels and summarised, as one call to a holder. Loaders and gateways both use it.

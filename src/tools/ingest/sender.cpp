@@ -26,6 +26,7 @@ wire::StoredBlock record_of(const PackedBlock& packed, const UploadBatch& batch)
   wire::StoredBlock record;
   record.set_block(packed.block);
   record.set_fingerprint(packed.fingerprint);
+  record.set_hash(packed.hash.data(), packed.hash.size());
   record.set_summary(&packed.summary, sizeof packed.summary);
   record.mutable_replicas()->Assign(batch.replicas.begin(), batch.replicas.end());
   return record;
