@@ -82,5 +82,4 @@ etcd still took 0.9 cores afterwards, while the gateway was reading summaries. T
 - A member that rejoins, a back-up and a defragmentation all move the whole file. None was run at this size, and nor were five members. etcd's makers suggest 8 GB at most.
 - The scrub reads 100 kB/s, so 20 fields take it about 30 hours for each member.
 - Every gateway keeps all homes, at 55 MB a field. Fingerprints are over half of that, and could go to the disk too.
-- The index of a timestep's regions is never freed once a frame has asked for it.
 - Filling a gateway's disk shares its link with frames. What that costs them was not measured.

@@ -10,6 +10,9 @@ namespace {
 
 using Entries = std::vector<uint64_t>;
 
+// About 50 MB.
+constexpr size_t kMostIndexedCopies = 2'000'000;
+
 constexpr uint64_t entry_of(uint32_t tier, BlockId corner) { return uint64_t{tier} << 32 | corner; }
 constexpr uint32_t tier_of(uint64_t entry) { return entry >> 32; }
 constexpr BlockId corner_of(uint64_t entry) { return static_cast<BlockId>(entry); }
@@ -96,7 +99,9 @@ RegionMap::Holders RegionMap::holders(const RegionKey& region) {
   const auto number = numbers_.find(TierKey::around(region));
   if (number == numbers_.end()) return current;
   Tier& tier = tiers_[number->second];
+  tier.last_question = ++questions_;
   if (tier.index.empty()) {
+    make_room_to_index(tier);
     for (const auto& [corner, holder] : snapshot(tier.key).copies()) tier.index[corner].push_back(holder);
     for (auto& [corner, all] : tier.index) std::sort(all.begin(), all.end(), by_rank());
   }
@@ -106,6 +111,19 @@ RegionMap::Holders RegionMap::holders(const RegionKey& region) {
   const auto is_current = [this](HolderId holder) { return is_current_[holder]; };
   current.erase(std::copy_if(all->second.begin(), all->second.end(), current.begin(), is_current), current.end());
   return current;
+}
+
+void RegionMap::make_room_to_index(const Tier& wanted) {
+  std::vector<Tier*> indexed;
+  for (Tier& tier : tiers_) {
+    if (!tier.index.empty()) indexed.push_back(&tier);
+  }
+  std::ranges::sort(indexed, std::greater(), &Tier::last_question);
+  size_t copies = wanted.copies;
+  for (Tier* tier : indexed) {
+    copies += tier->copies;
+    if (copies > kMostIndexedCopies) tier->index = decltype(tier->index)();
+  }
 }
 
 std::vector<TierKey> RegionMap::tiers() const {

@@ -27,7 +27,8 @@ struct TierKey {
 };
 
 // Who has which regions, as the holders have announced. It keeps one sorted list for each holder, so a holder's coming
-// and going touches no other's. Only the tiers that holders() has been asked about are indexed by region too.
+// and going touches no other's. Only the tiers that holders() has lately been asked about are indexed by
+// region too.
 class RegionMap {
   using TierNumber = uint32_t;
   using List = std::vector<uint64_t>;  // A tier's number and a corner, in 32 bits each. Sorted.
@@ -65,6 +66,7 @@ class RegionMap {
   struct Tier {
     TierKey key;
     size_t copies = 0;
+    uint64_t last_question = 0;
     // By corner, and then by rank. Empty until it is asked for.
     boost::unordered_flat_map<BlockId, boost::container::small_vector<HolderId, 4>> index;
   };
@@ -75,6 +77,7 @@ class RegionMap {
   List number_added(std::span<const RegionKey> regions);
   List number_removed(std::span<const RegionKey> regions) const;
   TierNumber number_of(const TierKey& key);
+  void make_room_to_index(const Tier& wanted);
   void note_added(HolderId holder, uint64_t entry);
   void note_removed(HolderId holder, uint64_t entry);
 
@@ -82,6 +85,7 @@ class RegionMap {
   std::vector<uint8_t> is_current_;           // By holder.
   std::vector<uint32_t> ranks_;               // By holder: how many were heard before it.
   uint32_t heard_ = 0;
+  uint64_t questions_ = 0;
   boost::unordered_flat_map<TierKey, TierNumber> numbers_;  // Of the tiers that have a copy.
   std::deque<Tier> tiers_;                                  // By number.
   std::vector<TierNumber> free_numbers_;

@@ -1,6 +1,7 @@
 #include "common/volume/region_map.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <map>
 #include <random>
@@ -27,6 +28,28 @@ TEST(RegionMap, CountsEachCopyOnce) {
   map.announce(4, {}, Keys{kFirst, kSecond});
   map.announce(5, {}, Keys{kFirst});
   EXPECT_THAT(map.tiers(), IsEmpty());
+}
+
+TEST(RegionMap, ItsMemoryLevelsOffWhileTimestepsAreViewedInTurn) {
+  constexpr uint32_t kTimesteps = 1200, kRegions = 4096;
+  RegionMap map;
+  for (uint32_t timestep = 0; timestep < kTimesteps; ++timestep) {
+    Keys keys;
+    for (BlockId corner = 0; corner < kRegions; ++corner) keys.push_back({{1, timestep}, 1, corner});
+    for (const HolderId holder : {4, 5}) map.announce(holder, keys, {});
+  }
+  const auto megabytes_after = [&](uint32_t first, uint32_t end) {
+    for (uint32_t timestep = first; timestep < end; ++timestep)
+      EXPECT_THAT(map.holders({{1, timestep}, 1, timestep}), ElementsAre(4, 5));
+    const size_t megabytes = (mallinfo2().uordblks + mallinfo2().hblkhd) >> 20;
+    RecordProperty("megabytes_after_" + std::to_string(end), static_cast<int>(megabytes));
+    return megabytes;
+  };
+  megabytes_after(0, 0);
+  const size_t early = megabytes_after(0, 300);
+  EXPECT_LE(megabytes_after(300, kTimesteps), early + 1);
+  map.announce(4, {}, Keys{{{1, 0}, 1, 0}});
+  EXPECT_THAT(map.holders({{1, 0}, 1, 0}), ElementsAre(5));
 }
 
 TEST(RegionMap, OffersHoldersInTheOrderInWhichTheyWereHeard) {
