@@ -235,6 +235,8 @@ class Exchange {
     response.set("X-Content-Type-Options", "nosniff");
     if (answer.content_type.starts_with("text/html")) {
       response.set("Content-Security-Policy", content_security_policy(api_.data.gateways()));
+      // Under a proxy's path, whoever opens the viewer may be of the same origin.
+      response.set("Cross-Origin-Opener-Policy", "noopener-allow-popups");
     }
     if (answer.freshness == Freshness::from_memory) response.set(kFromMemoryHeader, "true");
     if (answer.is_recovering) response.set(kRecoveringHeader, "true");
