@@ -16,6 +16,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A longer period would overflow the clock, and act as none.
+constexpr double kLongestPeriodS = 10 * 365 * 86400;
+
 Fault bad_key(std::string_view key, std::string_view problem) {
   return {FaultKind::bad_input, "bad_config", fmt::format("the config key {} {}", key, problem)};
 }
@@ -70,6 +73,9 @@ void assign(NodeConfig& config, const std::string& wanted, const toml::node& val
     if (key != wanted) return;
     known = true;
     member = value_of<T>(key, value);
+    if constexpr (std::is_same_v<T, double>) {
+      if (key.starts_with("policy.") && key.ends_with("_s")) member = std::min(member, kLongestPeriodS);
+    }
     if constexpr (std::is_same_v<T, fs::path>) {
       if (!member.empty()) member = (base / member).lexically_normal();
     }

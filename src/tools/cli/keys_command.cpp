@@ -116,7 +116,9 @@ void add_revoke(CLI::App& keys) {
     validate_name(*holder);
     const Json answer = Client(access->access()).call_json("PUT", "/v1/holders/" + *holder + "/revoked");
     if (answer.value("has_joined", true)) return;
-    fmt::print(stderr, "{} has never joined, as far as the catalog knows, and now never can. Check the spelling\n",
+    fmt::print(stderr,
+               "{} has never joined, as far as the catalog knows, and now never can as a holder. Check the spelling.\n"
+               "If it is a gateway, its keys STILL WORK: make a new site\n",
                *holder);
   });
 }

@@ -75,8 +75,15 @@ if has catalog && ! dpkg -s etcd-server etcd-client >/dev/null 2>&1; then
   systemctl disable --now etcd # dlvr runs etcd itself.
 fi
 for role in catalog gateway holder; do
-  has "$role" || continue
   target="${DESTDIR:-}/etc/dlvr/$role"
+  if ! has "$role"; then
+    # The list may have this machine's other roles under another of its names.
+    if grep -sqE "(^advertise = .|cat[0-9]+=)\[?$host\]?:" "$target/node.toml"; then
+      echo "This machine is no longer listed as a $role, so that is stopped. Its data stays."
+      systemctl disable --now "dlvr@$role"
+    fi
+    continue
+  fi
   mkdir -p "$target"
   cp -R "$role/." "$target"
   [ "$role" != gateway ] || cp "$token" "$token.installed"

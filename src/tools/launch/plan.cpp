@@ -157,6 +157,7 @@ void add_holder(const ClusterFolder& folder, std::vector<NodeConfig>& nodes, int
   if (!issued.empty()) number = std::max(number, *issued.rbegin() + 1);
   NodeConfig node = nodes.back();
   node.name = node_name(Role::holder, number);
+  node.data_dir.clear();
   node.group = fmt::format("g{}", number % groups);
   node.advertise = node.listen = unused_address(folder, ports);
   node.status_listen = unused_address(folder, ports);
@@ -194,7 +195,9 @@ std::vector<NodeConfig> load_nodes(const ClusterFolder& folder, const UpOptions&
 }
 
 void place_in(const ClusterFolder& folder, NodeConfig& node) {
-  node.data_dir = folder.data(node.name);
+  // The folder may have been moved or copied. Data that the user has put elsewhere stays there.
+  const ClusterFolder former(node.keys_dir.empty() ? folder.root() : node.keys_dir.parent_path().parent_path());
+  if (node.data_dir.empty() || node.data_dir == former.data(node.name)) node.data_dir = folder.data(node.name);
   node.keys_dir = folder.keys(node.name);
   node.pid_file = folder.pid_file(node.name);
   if (node.role == Role::gateway) node.gateway.admin_token_file = folder.admin_token();
@@ -229,7 +232,11 @@ std::vector<NodeConfig> prepare_nodes(const ClusterFolder& folder, const UpOptio
   for (NodeConfig& node : nodes) {
     place_in(folder, node);
     inject(options, speeds, links, node);
-    for (const std::string& setting : options.settings) node.set(setting);
+    for (const std::string& setting : options.settings) {
+      if (setting.starts_with("data_dir="))
+        throw Fault(FaultKind::bad_input, "bad_config", "nodes cannot share a data_dir: set it in each one's config");
+      node.set(setting);
+    }
     node.validate();
   }
   issue_keys(folder, nodes, is_new);

@@ -115,6 +115,14 @@ NodeConfig inherited_config(const fs::path& site) {
   return fs::exists(site / kSharedConfig) ? NodeConfig::load_partial(site / kSharedConfig) : NodeConfig();
 }
 
+void require_sharable(std::string_view key) {
+  if (std::ranges::count(kOwnKeys, key) == 0) return;
+  throw Fault(FaultKind::bad_input, "bad_config",
+              fmt::format("{} cannot be shared: set it in a machine's line of the list of hosts, or with `keys issue`, "
+                          "and not in {}",
+                          key, kSharedConfig));
+}
+
 NodeConfig shared_config(const fs::path& site, const SiteOptions& options) {
   NodeConfig shared = inherited_config(site);
   // Their old keys are void here, and their new ones must work.
@@ -122,15 +130,17 @@ NodeConfig shared_config(const fs::path& site, const SiteOptions& options) {
   set_addresses(shared, options);
   for (const std::string& setting : options.settings) {
     shared.set(setting);
-    const std::string key = setting.substr(0, setting.find('='));
-    if (std::ranges::count(kOwnKeys, key) == 0) continue;
-    throw Fault(FaultKind::bad_input, "bad_config",
-                key + " cannot be shared: set it in a machine's line of the list of hosts, or with `keys issue`");
+    require_sharable(setting.substr(0, setting.find('=')));
   }
   return shared;
 }
 
 NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) {
+  for_each_key(shared, [](std::string_view key, const auto& value) {
+    if constexpr (requires { value.empty(); }) {
+      if (!value.empty()) require_sharable(key);
+    }
+  });
   const Role role = options.identity.role;
   NodeConfig node{.name = options.identity.name,
                   .role = role,
