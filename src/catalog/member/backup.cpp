@@ -74,6 +74,24 @@ void fetch_snapshot(const NodeConfig& config, const std::string& address, const 
       is_stuck);
 }
 
+// No checksum shows a record that is absent. Throws if all other members that answer had more at that revision.
+void require_complete(const NodeConfig& config, const std::string& source, const SnapshotContents& contents) {
+  auto question = nlohmann::json::parse(etcd_json::range_request(KeyRange::under(keys::kAll)));
+  question.update({{"count_only", true}, {"revision", contents.revision}});
+  bool lacks_some = false;
+  for (const std::string& address : config.catalog.endpoints) {
+    if (address == source) continue;
+    try {
+      const nlohmann::json answer = wait_for(call_member(config, address, "/v3/kv/range", question));
+      if (std::stoull(answer.value("count", "0")) <= contents.records) return;
+      lacks_some = true;
+    } catch (const Fault&) {
+      continue;
+    }
+  }
+  if (lacks_some) throw Fault(FaultKind::unavailable, "bad_record", "its copy of the catalog lacks records");
+}
+
 // Makes etcd's folder from a snapshot, and checks the snapshot's hash as it goes.
 void unpack(const fs::path& snapshot, const CommandLine& flags) {
   CommandLine arguments = {"snapshot", "restore", snapshot};
@@ -134,7 +152,9 @@ void back_up_catalog(const NodeConfig& config, const fs::path& file) {
     try {
       if (fs::exists(target)) require_not_lost(config, address);
       fetch_snapshot(config, address, snapshot);
-      unchecked = check_snapshot(snapshot);
+      const SnapshotContents contents = check_snapshot(snapshot);
+      require_complete(config, address, contents);
+      unchecked = contents.unchecked;
       require_restorable(snapshot, draft);
     } catch (const Fault& fault) {
       if (fault.reason == "recovering") throw;

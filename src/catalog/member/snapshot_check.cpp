@@ -9,6 +9,7 @@
 #include <set>
 
 #include "catalog/records/checksum.h"
+#include "catalog/records/keys.h"
 #include "common/base/fault.h"
 
 namespace dlvr {
@@ -142,18 +143,21 @@ struct Record {
 
 }  // namespace
 
-size_t check_snapshot(const std::filesystem::path& file) {
-  std::set<std::string> unchecked;
+SnapshotContents check_snapshot(const std::filesystem::path& file) {
+  std::set<std::string> current, unchecked;
+  uint64_t newest = 0;
   Database(file).visit_bucket("key", [&](std::string_view revision, std::string_view bytes) {
     const Record record(bytes);
+    newest = boost::endian::big_to_native(read_at<uint64_t>(revision));
+    current.erase(record.key);
     unchecked.erase(record.key);
     if (revision.size() > kRevisionBytes) return;
     const Integrity integrity = integrity_of(record.key, record.value);
-    require_sound(integrity != Integrity::damaged &&
-                  record.revision == boost::endian::big_to_native(read_at<uint64_t>(revision)));
+    require_sound(integrity != Integrity::damaged && record.revision == newest);
+    if (record.key.starts_with(keys::kAll)) current.insert(record.key);
     if (integrity == Integrity::unchecked) unchecked.insert(record.key);
   });
-  return unchecked.size();
+  return {newest, current.size(), unchecked.size()};
 }
 
 }  // namespace dlvr

@@ -2,11 +2,17 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 
 namespace dlvr {
 
-// Throws a Fault if a record or the database is damaged. Gives how many current records have no checksum.
-size_t check_snapshot(const std::filesystem::path& file);
+struct SnapshotContents {
+  uint64_t revision = 0;
+  size_t records = 0, unchecked = 0;  // dlvr's current ones, and those that have no checksum.
+};
+
+// Throws a Fault if a record or the database is damaged.
+SnapshotContents check_snapshot(const std::filesystem::path& file);
 
 }  // namespace dlvr
