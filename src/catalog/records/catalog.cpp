@@ -23,7 +23,7 @@ constexpr Duration kReturnPatience = 600ms;  // For a probe to get round to a me
 constexpr Duration kLoadPatience = 30s;
 constexpr Duration kWatchLag = 100ms;  // Before a watch moves to the member that answers.
 constexpr Duration kWatchSilence = 3s;
-constexpr int64_t kPagesPerRead = 512;
+constexpr int64_t kPagesPerRead = 512, kRecordsPerRead = 4096;
 constexpr uint64_t kUsualStretches = 16, kReadsAtOnce = 4;
 constexpr uint64_t kReadsPerLongStretch = 5;  // For each read, etcd 3.4 visits all the rest of its stretch.
 
@@ -73,9 +73,17 @@ Fault Catalog::gone_back() {
 }
 
 Async<> Catalog::read_directory() {
-  const std::vector<KeyRange> wanted = {KeyRange::under(keys::kDirectory), {keys::kBeacon}};
+  std::vector<KeyRange> wanted = {KeyRange::under(keys::kDirectory), {keys::kBeacon}};
+  wanted[0].limit = kRecordsPerRead;
   Snapshot snapshot = co_await etcd_.read(wanted);
   std::vector<KeyValue>& records = snapshot.ranges.at(0);
+  wanted.pop_back();
+  wanted[0].at = snapshot.revision;
+  for (size_t asked = kRecordsPerRead; records.size() == asked; asked += kRecordsPerRead) {
+    wanted[0].key = records.back().key + '\0';
+    Snapshot more = co_await etcd_.read(wanted);
+    std::ranges::move(more.ranges.at(0), std::back_inserter(records));
+  }
   std::ranges::move(snapshot.ranges.at(1), std::back_inserter(records));
   TimeSlice slice;
   if (!replica_.is_continued_by(records)) throw gone_back();

@@ -240,7 +240,7 @@ Async<bool> Etcd::is_seconded(std::vector<KeyRange> ranges, const Opinion& first
   const Integrity integrity = worst_integrity(first.snapshot);
   if (members_.size() == 1 && integrity != Integrity::damaged) co_return true;
   for (KeyRange& range : ranges) {
-    range.at = first.snapshot.revision;
+    if (range.at == 0) range.at = first.snapshot.revision;
     range.keys_only = integrity == Integrity::intact && range.key != keys::kBeacon;
   }
   std::vector<Opinion> opinions = {{first.member, as_asked(first.snapshot, ranges)}};
