@@ -127,6 +127,9 @@ class Exchange {
       co_return std::nullopt;
     }
     const size_t most_bytes = co_await admit_body(route, call, stated_bytes);
+    Tally held_body;
+    if (const size_t bytes = stated_bytes.value_or(most_bytes); route.body == Body::other && bytes > kMaxRequestBytes)
+      held_body = api_.quotas.hold_unread(permit_.token_hash(), bytes);
     auto arriving = call.deadline->pause();
     if (route.body == Body::block) co_await call.begin_transfer(most_bytes);
     call.body = co_await read_body(most_bytes, call.transfer ? &*call.transfer : nullptr);

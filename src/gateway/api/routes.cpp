@@ -97,13 +97,22 @@ Async<Answer> get_gateways(Call& call) { co_return json_answer(call.api.data.gat
 Async<Answer> get_user(Call& call) { co_return json_answer(call.user()); }
 Async<Answer> get_status(Call& call) { co_return co_await answer_with(call, co_await call.api.data.status()); }
 
+// Descriptions wait for the user's thread before they are an answer.
+Tally hold_times(Call& call, std::span<const DatasetState> datasets) {
+  size_t bytes = 0;
+  for (const DatasetState& dataset : datasets) bytes += std::span(dataset.description.times).size_bytes();
+  return call.api.quotas.hold_unread(call.permit.token_hash(), bytes);
+}
+
 Async<Answer> get_datasets(Call& call) {
   const auto write = [](const std::vector<DatasetState>& datasets) {
     Json list = Json::array();
     for (const DatasetState& dataset : datasets) list.push_back(to_json(dataset));
     return list;
   };
-  co_return co_await answer_with(call, co_await call.api.data.datasets(), write);
+  Listing<std::vector<DatasetState>> listing = co_await call.api.data.datasets();
+  const Tally held = hold_times(call, listing.value);
+  co_return co_await answer_with(call, std::move(listing), write);
 }
 
 Async<Answer> describe(Call& call, DatasetState dataset) {
@@ -114,7 +123,9 @@ Async<Answer> describe(Call& call, DatasetState dataset) {
 Async<Answer> get_dataset(Call& call) {
   const BlockPath path = block_path(call);
   const auto write = [](const DatasetState& dataset) { return to_json(dataset); };
-  co_return co_await answer_with(call, co_await call.api.data.describe(path), write);
+  Listing<DatasetState> listing = co_await call.api.data.describe(path);
+  const Tally held = hold_times(call, {&listing.value, 1});
+  co_return co_await answer_with(call, std::move(listing), write);
 }
 
 Async<Answer> put_dataset(Call& call) {
