@@ -22,8 +22,8 @@ using TaskId = uint32_t;   // Unique within one frame.
 
 // A holder does urgent work first and background work last, and within each kind, earlier deadlines first.
 enum class Priority : uint8_t {
-  urgent,      // Sketches, and backups near a deadline.
-  pressing,    // Normal work that is due soon. It is told apart only so that its wait can be forecast.
+  urgent,      // Sketches. In a gateway's forecasts, backups near a deadline too.
+  pressing,    // In an order, those backups. In forecasts, normal work that is due soon, which is ordered as normal.
   normal,      // Refinement.
   background,  // Refinement and heavy sketches with a long limit, and work beyond its user's share.
   patient,     // Background work that is not due soon, told apart for the same reason. It is ordered as background.

@@ -324,5 +324,14 @@ TEST_F(DrawQueueTest, AnAcceptedTaskGivesWayToUrgentWorkAlone) {
   EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3, 1));
 }
 
+TEST_F(DrawQueueTest, ABackupDisplacesDetailButNoSketch) {
+  add(1, 200ms, 250ms, Priority::urgent);
+  add(2, 700ms, 1s);
+  add(3, 200ms, 220ms, Priority::pressing);
+  EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3));
+  add(4, 200ms, 500ms, Priority::pressing);
+  EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3, 2));
+}
+
 }  // namespace
 }  // namespace dlvr
