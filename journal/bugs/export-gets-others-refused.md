@@ -13,6 +13,6 @@ Holders take the earliest deadline first, so it does not.
 **Cost.** A holder's report has one more figure.
 
 **Still open.** A holder with thousands of tasks queued takes longer over each order. With holders slowed 15 times, a frame of 150 ms took 550 beside the large export, and at a limit of 500 ms it came as its floor.
-A frame of thousands of tasks with an interactive limit still counts in full on the loop, and can get frames with limits of 300 ms refused: `KnownIssues.AFrameOfThousandsOfTasksGetsAVeryShortOneRefused`.
+A frame of thousands of tasks with an interactive limit counted in full on the loop until [a later fix](dead-and-distant-work-as-backlog.md).
 
 **Tests.** `Shares.TasksThatAreNotDueSoonAreInNoInteractiveFramesWay`, `Shares.TheDetailOfAnExportIsNoBacklogOfTheLoopForOthers`, `Link.AnExportThatFillsItHoldsUpAFloorOnlyByTheQueueThatItHasMade`.

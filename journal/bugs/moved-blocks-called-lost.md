@@ -10,6 +10,6 @@
 
 **Cost.** `allow_missing` is refused while blocks are missing and the catalog is down.
 
-**Still open.** A frame at such a gateway can have holes, and `failure` events for holders that rightly gave their copies up. Refusing it would also refuse the frames that are promised when holders and catalog are both lost, so holders must first tell a moved copy from a lost one.
+Frames had [the same bug](frames-from-memory.md).
 
 **Test.** `test_without_the_catalog.py`: `test_blocks_are_not_called_lost_from_remembered_places`.

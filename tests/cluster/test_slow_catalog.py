@@ -144,7 +144,7 @@ def test_a_frame_is_refused_at_once_though_a_minority_of_the_catalog_answers(
         assert refusal["reason"] == "no_time" and time.monotonic() - began < 2
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="when a refusal is due, the summaries are still coming")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="when a refusal is due, summaries are still coming")
 def test_a_frame_is_refused_at_once_if_the_catalog_stalls_amid_its_summaries(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -164,9 +164,10 @@ def test_a_frame_is_refused_at_once_if_the_catalog_stalls_amid_its_summaries(
     with proxies_for(cluster, cluster.gateways[0], cluster.catalog), contextlib.ExitStack() as stack:
         stack.callback(ended.set)
         monkeypatch.setattr(Relay, "answer", begin_and_stall)
-        began = time.monotonic()
-        assert cluster.call("POST", "/v1/frames", noise.request() | {"limit_ms": 2000}).status == 503
-        assert time.monotonic() - began < 0.2
+        for _ in range(20):  # On a busy machine the catalog can seem silent, and that refusal is in time.
+            began = time.monotonic()
+            assert cluster.call("POST", "/v1/frames", noise.request() | {"limit_ms": 2000}).status == 503
+            assert time.monotonic() - began < 0.2
 
 
 @pytest.mark.timed

@@ -172,23 +172,3 @@ def test_one_gateways_refusal_does_not_speak_for_a_silent_one(cluster, link, mon
     cluster.gateways[0].kill()
     urls = [word for gateway in cluster.gateways for word in ("--url", gateway.url)]
     assert "no answer from" in harness.dlvr("dataset", "delete", *urls, "run", check=False).stderr
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cannot tell a moved copy from a lost one")
-def test_a_frame_from_remembered_places_blames_no_healthy_holder(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "region_copies=0,0,0", holders=12, gateways=2, groups=4)
-    with catalog_link(cluster, cluster.gateways[CUT]) as link:
-        for name in "density", "pressure":
-            cluster.run("synth", "--dataset", name, "--shape", 96, "--block", 16, "--wait", 0)
-        fog = {"scale": "linear", "unit_length": 96, "points": [[0, 1, 1, 1, 0.5]]}
-        request = {"dataset": "pressure", "timestep": 0, "transfer": fog, "limit_ms": 10_000}
-        wait_for(
-            lambda: cluster.call("POST", "/v1/frames", request | {"width": 64}, gateway=CUT).status == 200, "a frame"
-        )
-        link.clear()
-        cluster.run("dataset move", "pressure", "--beside", "density")
-        voxels = "/v1/datasets/pressure/timesteps/0/voxels"
-        wait_for(lambda: cluster.call("GET", voxels, gateway=CUT).status == 503, "old copies to go", 180, pause_s=1)
-        answer = cluster.call("POST", "/v1/frames", request | {"width": 96}, gateway=CUT)
-        if answer.status == 200 and any(event["kind"] == "failure" for event in manifest_of(answer.body)["events"]):
-            pytest.fail("a holder is blamed")

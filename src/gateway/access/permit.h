@@ -22,6 +22,8 @@ struct Outdated : Fault {
 // What a token is shown for. After a restore, calls wait until the holders have said what was revoked, but for the
 // admin's rescue of the cluster. A frame's unknown token waits for no silent catalog.
 enum class CallKind { frame, read, change, rescue };
+// Until when a frame's token may be looked for. It has to read the request, so it is asked only if the catalog is slow.
+using FindDeadline = std::function<Async<Time>()>;
 
 // How a caller narrows a call that changes what a name stands for.
 struct Terms {

@@ -5,6 +5,7 @@
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "common/net/result_by.h"
 #include "common/node/token_hash.h"
 #include "gateway/access/revoking.h"
 #include "gateway/access/timely_edit.h"
@@ -23,7 +24,7 @@ std::optional<std::string> hash_for(const std::map<std::string, User>& users, co
   return std::nullopt;
 }
 
-Async<Freshness> catch_up_for_frame(Catalog& catalog, std::string hash) {
+Async<Freshness> catch_up_for_frame(Catalog& catalog, std::string hash, FindDeadline deadline) {
   const Time began = Clock::now();
   const auto can_tell = [&] { return catalog.current_at() >= began || catalog.directory().users.contains(hash); };
   std::ignore = co_await catalog.try_catch_up(kRollCallAfter);
@@ -31,13 +32,16 @@ Async<Freshness> catch_up_for_frame(Catalog& catalog, std::string hash) {
   const bool is_silent = co_await catalog.etcd().is_majority_silent(began + kSilencePatience);
   if (can_tell()) co_return Freshness::current;
   if (is_silent) co_return Freshness::from_memory;
-  co_return co_await catalog.catch_up_unless_down();
+  const std::function catch_up = [&catalog](size_t) { return catalog.catch_up_unless_down(); };
+  const Time due = co_await deadline();
+  const std::optional<Freshness> freshness = co_await result_by(due, catch_up);
+  co_return can_tell() ? Freshness::current : freshness.value_or(Freshness::from_memory);
 }
 
 // Another gateway may just have made the token, so a 401 from memory could be false.
-Async<> look_up(Catalog& catalog, std::string hash, CallKind kind) {
+Async<> look_up(Catalog& catalog, std::string hash, CallKind kind, FindDeadline deadline) {
   Async<Freshness> catching_up =
-      kind == CallKind::frame ? catch_up_for_frame(catalog, hash) : catalog.catch_up_unless_down();
+      kind == CallKind::frame ? catch_up_for_frame(catalog, hash, deadline) : catalog.catch_up_unless_down();
   const Freshness freshness = co_await std::move(catching_up);
   if (freshness == Freshness::current || catalog.directory().users.contains(hash)) co_return;
   throw Fault(FaultKind::unavailable, "catalog_down",
@@ -65,7 +69,7 @@ void Tokens::log_void_tokens() {
   }
 }
 
-Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
+Async<Permit> Tokens::authenticate(std::string token, CallKind kind, FindDeadline deadline) {
   const std::string hash = hash_of_token(token);
   if (hash == admin_hash_) {
     // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
@@ -79,7 +83,7 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
   co_await lease_.require();
   const bool is_known = catalog_.directory().users.contains(hash) || catalog_.directory().lost_tokens.contains(hash);
   if (!is_known && !token.empty()) {
-    co_await look_up(catalog_, hash, kind);
+    co_await look_up(catalog_, hash, kind, deadline);
     co_await lease_.require();
   }
   if (catalog_.directory().users.contains(hash)) co_await copies_.require_heard(kCutOff);

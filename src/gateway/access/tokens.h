@@ -16,7 +16,7 @@ class Tokens {
  public:
   Tokens(Context& context, const Lease& lease, Revocations& revocations, RevocationCopies& copies);
 
-  Async<Permit> authenticate(std::string token, CallKind kind);
+  Async<Permit> authenticate(std::string token, CallKind kind, FindDeadline deadline);
   Async<std::string> create(User user, Permit permit);
   Async<> revoke(std::string user, Permit permit);
   std::vector<User> users() const;

@@ -50,8 +50,8 @@ tcp_info info_of(int descriptor) {
 
 }  // namespace
 
-Time arrival_of(const FrameRequest& request, Time received, Time read) {
-  return read - received < request.limit_ms * 1ms ? std::min(received, read) : read;
+Time arrival_of(int limit_ms, Time received, Time read) {
+  return read - received < limit_ms * 1ms ? std::min(received, read) : read;
 }
 
 Caller::Caller(ApiContext& api, asio::ip::tcp::socket accepted, asio::ssl::context* tls)

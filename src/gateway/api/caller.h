@@ -102,6 +102,6 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
 
 // The client's clock has run since `received`. A request that has missed its limit by now is better drawn than not, so
 // its time begins anew.
-Time arrival_of(const FrameRequest& request, Time received, Time read);
+Time arrival_of(int limit_ms, Time received, Time read);
 
 }  // namespace dlvr

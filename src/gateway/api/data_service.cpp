@@ -56,6 +56,12 @@ FactsCache::Room room_for_summaries(const NodeConfig& config) {
 
 }  // namespace
 
+Time last_wait(Time arrived, int limit_ms) { return arrived + std::chrono::milliseconds(limit_ms + kGraceMs / 2); }
+
+Fault places_from_memory() {
+  return from_memory({FaultKind::unavailable, "no_live_copy", "some blocks have no live copy"});
+}
+
 struct DataService::Parts {
   Parts(Node& node, asio::thread_pool& workers)
       : context(node, workers, bulk_threads()),
@@ -124,8 +130,7 @@ struct DataService::Parts {
     Catalog& catalog = context.catalog;
     const DatasetId dataset = context.known_dataset(name, timestep.value_or(0))->id;
     const bool may_refuse = frame.limit_ms < kPatientLimitMs && Clock::now() < frame.arrived + kFramePatience;
-    const Time deadline =
-        frame.arrived + (may_refuse ? kPlacesPatience : std::chrono::milliseconds(frame.limit_ms) / 4);
+    const Time deadline = frame.after(may_refuse ? kPlacesPatience : std::chrono::milliseconds(frame.limit_ms) / 4);
     const auto give_up = [&] {
       if (may_refuse && context.etcd.heard() > frame.arrived) throw no_time_for_catalog(frame);
     };
@@ -163,14 +168,14 @@ struct DataService::Parts {
     const Source source = source_of(*dataset, timestep);
     if (!frame || source == Source::memory) co_return co_await read_timestep(dataset, timestep);
     const std::function read = [this, dataset, timestep](size_t) { return read_timestep(dataset, timestep); };
-    const Time verdict = frame->arrived + kFramePatience;
+    const Time verdict = frame->after(kFramePatience);
     bool can_outwait = source == Source::catalog && frame->limit_ms >= kPatientLimitMs &&
                        context.etcd.heard() + kLongestElection > frame->arrived;
     if (can_outwait) can_outwait = !co_await context.etcd.is_majority_silent(verdict);
     std::optional<ReadyTimestep> ready = co_await result_by(verdict, read);
     if (!ready &&
         (can_outwait || source_of(*dataset, timestep) != Source::catalog || context.etcd.heard() > frame->arrived)) {
-      ready = co_await result_by(frame->arrived + std::chrono::milliseconds(frame->limit_ms), read);
+      ready = co_await result_by(frame->after(std::chrono::milliseconds(frame->limit_ms)), read);
     }
     if (!ready) throw no_time_for_catalog(*frame);
     co_return std::move(*ready);
@@ -179,7 +184,7 @@ struct DataService::Parts {
   // Before a frame is told that its timestep is absent. While the catalog works, another gateway may have saved it.
   Async<Freshness> catch_up_for(FrameLimit frame) {
     const std::function catch_up = [this](size_t) { return context.catalog.catch_up_unless_down(); };
-    const Time verdict = frame.arrived + kFramePatience;
+    const Time verdict = frame.after(kFramePatience);
     std::optional<Freshness> freshness = co_await result_by(frame.arrived + kFramePatience / 6, catch_up);
     if (freshness) co_return *freshness;
     // The suggested limit is a patient one, or a catalog that is always slow could never deny anything. Such a frame
@@ -187,7 +192,7 @@ struct DataService::Parts {
     const bool is_patient = frame.limit_ms >= kPatientLimitMs;
     const Time heard_by = is_patient ? Clock::now() + kFramePatience * 5 / 6 : verdict;
     if (co_await context.etcd.is_majority_silent(heard_by)) co_return Freshness::from_memory;
-    const Time deadline = is_patient ? frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 2 : verdict;
+    const Time deadline = is_patient ? frame.after(std::chrono::milliseconds(frame.limit_ms) / 2) : verdict;
     freshness = co_await result_by(deadline, catch_up);
     if (!freshness) throw no_time_for_catalog(frame);
     co_return *freshness;
@@ -221,6 +226,7 @@ struct DataService::Parts {
       const BlockTable* newest = context.catalog.replica().find(key);
       return newest && newest->is_complete() && newest->content() == content ? newest->shared_replicas() : nullptr;
     };
+    ready.is_from_memory = [this] { return !context.catalog.is_up() || lease.is_catching_up(); };
     co_return ready;
   }
 
@@ -260,15 +266,20 @@ Async<void> DataService::require_lease() const { return parts_->lease.require();
 
 Async<ReadyTimestep> DataService::ready_timestep(std::string name, std::optional<uint32_t> timestep,
                                                  std::optional<FrameLimit> frame) {
+  // Otherwise an earlier one may have become ready.
+  const auto is_certain = [&](const ReadyTimestep& ready) { return timestep || ready.facts->key.timestep == 0; };
   try {
-    co_return co_await parts_->known_timestep(name, timestep, frame);
+    ReadyTimestep ready = co_await parts_->known_timestep(name, timestep, frame);
+    if (is_certain(ready)) co_return ready;
   } catch (const Fault& fault) {
     if (fault.kind == FaultKind::unavailable) throw;
   }
   Async<Freshness> catching_up = frame ? parts_->catch_up_for(*frame) : parts_->context.catalog.catch_up_unless_down();
   const Freshness freshness = co_await std::move(catching_up);
   try {
-    co_return co_await parts_->known_timestep(name, timestep, frame);
+    ReadyTimestep ready = co_await parts_->known_timestep(name, timestep, frame);
+    if (is_certain(ready) || freshness == Freshness::current) co_return ready;
+    throw Fault(FaultKind::conflict, "not_ready", "timestep: name one, as the first is not ready");
   } catch (const Fault& fault) {
     const bool is_denial = fault.reason.starts_with("no_such_") || fault.reason == "not_ready";
     if (is_denial && freshness == Freshness::from_memory) throw from_memory(fault);
@@ -463,8 +474,8 @@ Async<std::string> DataService::commit_ingest(std::string body, Permit permit) {
   co_return receipt.SerializeAsString();
 }
 
-Async<Permit> DataService::authenticate(std::string token, CallKind kind) {
-  return parts_->tokens.authenticate(std::move(token), kind);
+Async<Permit> DataService::authenticate(std::string token, CallKind kind, FindDeadline deadline) {
+  return parts_->tokens.authenticate(std::move(token), kind, std::move(deadline));
 }
 
 Async<Listing<std::vector<User>>> DataService::users() {

@@ -53,9 +53,18 @@ struct SavedBlocks {
 };
 
 struct FrameLimit {
-  Time arrived;
+  Time after(Duration patience) const { return std::min(arrived + patience, due); }
+
+  Time arrived;  // Here, once its token and its text had been read.
   int limit_ms = 0;
+  Time due;  // Its last_wait().
 };
+
+// Until when a frame that reached the gateway at `arrived` may wait, for whatever it is, and still be answered in time.
+Time last_wait(Time arrived, int limit_ms);
+
+// For FrameSink::refused_from_memory.
+Fault places_from_memory();
 
 struct AwaitedSummaries {
   size_t bytes = 0;
@@ -70,7 +79,7 @@ class DataService {
   ~DataService();
 
   // These two do no I/O when warm.
-  Async<Permit> authenticate(std::string token, CallKind kind);
+  Async<Permit> authenticate(std::string token, CallKind kind, FindDeadline deadline);
   // Without a timestep, the first that is ready. For a frame, it throws NoTime rather than wait for a silent catalog.
   Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep,
                                       std::optional<FrameLimit> frame = std::nullopt);

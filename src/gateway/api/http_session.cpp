@@ -109,7 +109,7 @@ class Exchange {
 
     const Route& route = find_route(is_head() ? "GET" : parser_.get().method_string(), parser_.get().target(), call);
     only_reads_ = route.rights <= Rights::read;
-    if (route.rights) permit_ = co_await authorize(*route.rights, route.kind());
+    if (route.rights) permit_ = co_await authorize(*route.rights, route.kind(), call.arrived);
     call.permit = permit_;
     admitted_ = true;
     const auto stated = parser_.content_length();
@@ -188,8 +188,27 @@ class Exchange {
 
   std::string token() const { return token_of(header(field::authorization), header(field::sec_websocket_protocol)); }
 
-  Async<Permit> authorize(Rights needed, CallKind kind) {
-    Permit permit = co_await api_.data.authenticate(token(), kind);
+  // Leaves the body to be read again. A bad request is named as such only once its token is known.
+  Async<Time> frame_deadline(Time arrived) {
+    int limit_ms = kDefaultLimitMs;
+    if (const auto bytes = parser_.content_length(); bytes && *bytes <= kMaxRequestBytes) {
+      std::string body = co_await read_body(*bytes);
+      const auto parse = [&] {
+        try {
+          return ParsedRequest(parse_json(body, "the request")).limit_ms();
+        } catch (const Fault&) {
+          return kDefaultLimitMs;
+        }
+      };
+      limit_ms = co_await api_.threads.run(std::string(), parse);
+      reader_.call().body() = std::move(body);
+    }
+    co_return last_wait(arrived, limit_ms);
+  }
+
+  Async<Permit> authorize(Rights needed, CallKind kind, Time arrived) {
+    const FindDeadline deadline = [this, arrived] { return frame_deadline(arrived); };
+    Permit permit = co_await api_.data.authenticate(token(), kind, deadline);
     const User& user = permit.user();
     caller_->belongs_to(permit.token_hash());
     admitted_ = true;

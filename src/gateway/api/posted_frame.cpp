@@ -32,6 +32,9 @@ class PostedFrame final : public FrameSink {
   void refused(std::optional<int64_t>, int retry_limit_ms) override {
     finish({static_cast<int>(FaultKind::unavailable), dump(refusal_json(NoTime(retry_limit_ms)))});
   }
+  void refused_from_memory(std::optional<int64_t>) override {
+    finish({static_cast<int>(FaultKind::unavailable), dump(refusal_json(places_from_memory()))});
+  }
   void superseded(int64_t) override { stop_on_bug("a POST has no newer request"); }
   Duration time_to_send(size_t bytes) const override { return caller_.time_to_send(bytes); }
   Duration known_time_to_send(size_t bytes) const override { return caller_.known_time_to_send(bytes); }
@@ -65,13 +68,12 @@ Async<Answer> post_frame(Call& call) {
     return ParsedRequest(std::move(request));
   };
   ParsedRequest request = co_await call.off_loop(parse);
-  ResolvedRequest resolved =
-      co_await api.resolver.resolve(call.sharer(), std::move(request), api.frames.link_bytes_per_s());
+  const FrameArrival arrival{arrival_of(request.limit_ms(), received, call.arrived), api.frames.link_bytes_per_s()};
+  ResolvedRequest resolved = co_await api.resolver.resolve(call.sharer(), std::move(request), arrival);
 
   PostedFrame sink(call.caller);
   const auto stream = api.frames.open(call.user().name, sink);
-  const Time arrived = arrival_of(resolved.request, received, call.arrived);
-  stream->request(std::move(resolved.request), std::move(resolved.timestep), std::nullopt, arrived);
+  stream->request(std::move(resolved.request), std::move(resolved.timestep), std::nullopt, arrival.at);
   Answer answer = co_await sink.wait(call.permit);
   api.blocks.make_way_for_picture(answer.body.size());
   co_return answer;

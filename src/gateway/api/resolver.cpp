@@ -19,18 +19,12 @@ constexpr Duration kCountingPatience = std::chrono::milliseconds(80);
 
 namespace {
 
-int64_t limit_ms_of(const ParsedRequest& request) {
-  if (request.expansion) return request.expansion->request.limit_ms;
-  const auto limit = JsonField(request.unexpanded).find("limit_ms");
-  return limit ? limit->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs;
-}
-
 // The way to the catalog may be narrower than the link that the holders show.
 void require_time_for(AwaitedSummaries summaries, double link_bytes_per_s, const ParsedRequest& request) {
   if (summaries.bytes == 0) return;
   const double needed_ms = 1000 * std::max(kLimitPerTransfer * summaries.bytes / link_bytes_per_s,
                                            kLimitPerTimedRead * to_seconds(summaries.time));
-  if (needed_ms > limit_ms_of(request)) throw NoTime(std::min<double>(needed_ms + 1, kMaxLimitMs));
+  if (needed_ms > request.limit_ms()) throw NoTime(std::min<double>(needed_ms + 1, kMaxLimitMs));
 }
 
 // Saved frames are compared by this, so it can never change. A copy of the data under another name has the same.
@@ -58,17 +52,23 @@ ParsedRequest::ParsedRequest(Json request)
   }
 }
 
+int ParsedRequest::limit_ms() const {
+  if (expansion) return expansion->request.limit_ms;
+  const auto limit = JsonField(unexpanded).find("limit_ms");
+  return limit ? static_cast<int>(limit->integer(kMinLimitMs, kMaxLimitMs)) : kDefaultLimitMs;
+}
+
 Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest request,
-                                         std::optional<double> link_bytes_per_s) {
+                                         std::optional<FrameArrival> arrival) {
   std::optional<FrameLimit> frame;
-  if (link_bytes_per_s) {
+  if (arrival) {
     AwaitedSummaries awaited = data_.fetch_summaries(request.dataset, request.timestep);
     if (request.colours) {
       const AwaitedSummaries more = data_.fetch_summaries(*request.colours, request.timestep);
       awaited = {awaited.bytes + more.bytes, awaited.time + more.time};
     }
-    require_time_for(awaited, *link_bytes_per_s, request);
-    frame = {Clock::now(), static_cast<int>(limit_ms_of(request))};
+    require_time_for(awaited, arrival->link_bytes_per_s, request);
+    frame = {Clock::now(), request.limit_ms(), last_wait(arrival->at, request.limit_ms())};
   }
   ReadyTimestep ready = co_await data_.ready_timestep(request.dataset, request.timestep, frame);
   if (request.colours) {
@@ -130,11 +130,12 @@ Async<std::shared_ptr<const ValueHistogram>> Resolver::values_of(std::shared_ptr
 // or if it has already waited that long for the catalog.
 Async<std::shared_ptr<const ValueHistogram>> Resolver::values_for(std::shared_ptr<const TimestepFacts> facts,
                                                                   std::optional<FrameLimit> frame) {
+  if (!frame) co_return co_await values_of(facts);
   const int needed_ms = static_cast<int>(kLimitMsPerCountedBlock * facts->geometry.block_count());
   const bool can_wait =
-      !frame || needed_ms <= frame->limit_ms || Clock::now() > frame->arrived + kGraceMs * std::chrono::milliseconds(1);
-  auto values = co_await values_of(facts, can_wait ? Time::max() : frame->arrived + kCountingPatience);
-  if (!values) throw NoTime(frame->limit_ms + needed_ms);
+      needed_ms <= frame->limit_ms || Clock::now() > frame->arrived + kGraceMs * std::chrono::milliseconds(1);
+  auto values = co_await values_of(facts, can_wait ? frame->due : frame->after(kCountingPatience));
+  if (!values) throw NoTime(std::min((can_wait ? 2 : 1) * frame->limit_ms + needed_ms, kMaxLimitMs));
   co_return values;
 }
 

@@ -23,11 +23,18 @@ struct ParsedRequest {
   // absent.
   explicit ParsedRequest(Json request);
 
+  int limit_ms() const;
+
   std::string dataset;
   std::optional<std::string> colours;  // The dataset that it is coloured by.
   std::optional<uint32_t> timestep;
   std::optional<Expansion> expansion;
   Json unexpanded;  // If there is no expansion yet.
+};
+
+struct FrameArrival {
+  Time at;
+  double link_bytes_per_s = 0;  // The gateway's.
 };
 
 // Turns a request as a user wrote it into one that can be drawn.
@@ -36,10 +43,10 @@ class Resolver {
   Resolver(DataService& data, asio::thread_pool& workers, UserThreads& threads)
       : data_(data), workers_(workers), threads_(threads) {}
 
-  // Throws the Fault to refuse it with. For a frame, which has this link, that is at once if its timestep's summaries
-  // or histogram would take too long, or do not come.
+  // Throws the Fault to refuse it with. For a frame, that is at once if its timestep's summaries or histogram would
+  // take too long, or do not come, and by its limit in any case.
   Async<ResolvedRequest> resolve(std::string sharer, ParsedRequest request,
-                                 std::optional<double> link_bytes_per_s = std::nullopt);
+                                 std::optional<FrameArrival> arrival = std::nullopt);
 
   // The same timestep of the dataset that it is to be coloured by. Throws likewise.
   Async<ReadyTimestep> colours_for(TimestepKey key, std::string colours,

@@ -102,6 +102,10 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     writer_.doubt();
     flush();
   }
+  void refused_from_memory(std::optional<int64_t> seq) override {
+    under_way_.erase(*seq);
+    refuse(seq, places_from_memory());
+  }
   void superseded(int64_t seq) override {
     under_way_.erase(seq);
     outbox_.add_superseded(seq);
@@ -135,9 +139,9 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     try {
       if (message.seq) co_await admit(*message.seq, !refusal, read);
       if (message.fault) throw Fault(*message.fault);
-      const double link_bytes_per_s = api_.frames.link_bytes_per_s();
-      ResolvedRequest resolved = co_await api_.resolver.resolve(sharer, std::move(*message.request), link_bytes_per_s);
-      const Time arrived = arrival_of(resolved.request, received, read);
+      const Time arrived = arrival_of(message.request->limit_ms(), received, read);
+      const FrameArrival arrival{arrived, api_.frames.link_bytes_per_s()};
+      ResolvedRequest resolved = co_await api_.resolver.resolve(sharer, std::move(*message.request), arrival);
       co_await writer_.await_probe(resolved.request, arrived);
       start(std::move(resolved), *message.seq, arrived);
     } catch (const Fault& fault) {

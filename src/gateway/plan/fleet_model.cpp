@@ -32,11 +32,22 @@ void Backlog::book(Priority priority, double seconds, Time now) {
     end = std::max(end, now) + from_seconds(std::min(seconds, 1e4));
 }
 
+bool HolderModel::has_reported_orders() const { return last_heard >= last_booked + round_trip + kReportLag; }
+
 // A spell with few tasks mostly shows the loop's other work, so each counts by its tasks.
 void LoopModel::note_busy(double seconds) {
   constexpr double kTellingTasks = 1000;
   if (const double tasks = std::exchange(ended_, 0); tasks > 0)
     task_s_ = std::lerp(task_s_, seconds / tasks, std::pow(tasks / (tasks + kTellingTasks), 2));
+}
+
+// The loop knows no priorities. But patient tasks are answered when other work leaves time, maybe minutes from now. And
+// the answers that are not due soon are spread over seconds, so a sketch meets only some of them.
+double LoopModel::backlog_s(Priority priority) const {
+  constexpr double kShareMetBySketch = 0.25;
+  const auto [urgent, pressing, normal, background, patient] = open_;
+  const double distant = (priority == Priority::urgent ? kShareMetBySketch : 1) * (normal + background);
+  return (urgent + pressing + distant + (priority == Priority::patient ? patient : 0)) * task_s() + lag_s_;
 }
 
 void FleetModel::make_room_for(HolderId id) {
@@ -74,7 +85,7 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, std::shared_ptr<
   holder.reads = load.reads;
   holder.link_s_per_byte = load.link_bytes_per_s > 0 ? 1 / load.link_bytes_per_s : 0;
   holder.bricks.set(std::move(bricks));
-  const bool orders_unseen = now < holder.last_booked + holder.round_trip + kReportLag;
+  const bool orders_unseen = !holder.has_reported_orders();
   const auto update = [&](Time& free_at, double backlog_s) {
     const Time reported = now + from_seconds(std::min(backlog_s, 1e4)) - holder.round_trip;
     free_at = orders_unseen ? std::max(reported, free_at) : reported;

@@ -31,6 +31,7 @@ struct Backlog {
   double wait_s(Priority priority, Time now) const {
     return to_seconds(std::max(free_at[static_cast<int>(priority)], now) - now);
   }
+  // Negative seconds take a booking back.
   void book(Priority priority, double seconds, Time now);
 };
 
@@ -49,6 +50,8 @@ struct HolderModel {
   std::array<Style, 16> styles{};        // The last that it was sent, as many as a connection keeps.
   KnownBricks bricks;
 
+  // Whether its last report took the place of all bookings.
+  bool has_reported_orders() const;
   bool has_style(Style style) const { return std::ranges::count(styles, style) > 0; }
   void note_style(Style style) {
     if (!has_style(style)) *std::shift_left(styles.begin(), styles.end(), 1) = style;
@@ -60,20 +63,17 @@ class LoopModel {
  public:
   // The loop has used this much processor time since the last call.
   void note_busy(double seconds);
-  void open(Priority priority) { ++open_[priority == Priority::patient]; }
-  void end(Priority priority) { --open_[priority == Priority::patient], ++ended_; }
+  void open(Priority priority) { ++open_[static_cast<int>(priority)]; }
+  void end(Priority priority) { --open_[static_cast<int>(priority)], ++ended_; }
 
   double task_s() const { return task_s_; }
-  // The loop knows no priorities. But patient tasks are answered when other work leaves time, maybe minutes from now.
-  double backlog_s(Priority priority) const {
-    return (open_[0] + (priority == Priority::patient ? open_[1] : 0)) * task_s() + lag_s_;
-  }
+  double backlog_s(Priority priority) const;
   // It takes this long to come round. Ticks alone leave gaps of some milliseconds.
   void set_lag(Duration lag) { lag_s_ = 4 * std::max(to_seconds(lag) - 0.01, 0.0); }
 
  private:
   double task_s_ = 100e-6, lag_s_ = 0;
-  std::array<int, 2> open_{};  // By whether they are patient.
+  std::array<int, kPriorities> open_{};
   int ended_ = 0;
 };
 

@@ -72,6 +72,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     attempts_.back().is_hopeless = share.is_hopeless(task.time_left, fleet_.tuning);
     attempts_.back().region = task.region;
     attempts_.back().has_lost_colours = !task.region && has_lost_colours(drawing.estimate.piece);
+    attempts_.back().booked_s = share.seconds;
     fleet_.loop.open(task.priority);
     if (is_first) tally_.effort += task.effort, tally_.effort_out += task.effort;
     if (is_early && task.priority < Priority::background)
@@ -112,6 +113,15 @@ void Dispatcher::cancel(size_t attempt) {
 
 void Dispatcher::cancel_tasks(DrawingId id) {
   for (const size_t attempt : drawings_[id].attempts) cancel(attempt);
+}
+
+void Dispatcher::unbook(const Attempt& attempt, Time now) {
+  const double left_s = std::min(attempt.booked_s * (1 - attempt.part_seen), to_seconds(attempt.expected - now));
+  if (attempt.owed && left_s > 0) fleet_.holders()[attempt.holder].processor.book(attempt.priority, -left_s, now);
+}
+
+void Dispatcher::unbook_all(Time now) {
+  for (const Attempt& attempt : attempts_) unbook(attempt, now);
 }
 
 StripeMask Dispatcher::left_by(DrawingId id, bool counts_doubted) const {
@@ -211,9 +221,12 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   }
   attempt.owed &= ~result.stripes;
 
+  // A holder hands work back, too, if its colours are not where it was told.
+  const bool may_lack_colours = attempt.borrows && !attempt.borrows_voxels && frame_.timestep.is_from_memory();
   if (!attempt.owed) {
     end(attempt);
-  } else if (result.kind == ResultKind::declined) {
+  } else if (result.kind == ResultKind::declined && !may_lack_colours) {
+    if (is_sketch_ && !fleet_.holders()[holder].has_reported_orders()) unbook(attempt, now);
     if (attempt.borrows) assigner_.shun(holder);
     if (attempt.is_first) tally_.effort_declined += attempt.effort, ++tally_.declined;
     // Only first tries of interactive work count, or a piece that cannot be placed would count again and again.
@@ -241,6 +254,10 @@ void Dispatcher::note_absent(const Attempt& attempt, std::vector<BlockId> lackin
     lacking.clear();
   } else {
     drawing.lacking.push_back({attempt.holder, attempt.region});
+  }
+  if (!attempt.region && !attempt.has_lost_colours && frame_.timestep.is_from_memory()) {
+    drawing.may_have_moved = true;
+    return;
   }
   std::ranges::sort(lacking);
   const auto is_lacking = [&](const RankedView::Entry& entry) {

@@ -43,6 +43,7 @@ struct Drawing {
   std::vector<TaskFailure> failures;
   std::optional<Time> replicas_failed;  // When it was found that none of its blocks' holders could be asked.
   ReadyTimestep::Homes homes_then;
+  bool may_have_moved = false;  // A holder lacks it, and the catalog cannot tell whether it should.
 
   // By its tasks that have ended.
   Excuse excuse() const {
@@ -67,6 +68,7 @@ struct Attempt {
   bool is_doubted = false;  // It can no longer be counted on.
   Level region = 0;         // As in Task.
   bool has_lost_colours = false;
+  double booked_s = 0;  // On its holder's processor.
 };
 
 class Dispatcher {
@@ -96,6 +98,8 @@ class Dispatcher {
   // Sends it, and books its holders.
   void order(DrawingId id, const Sharing& sharing, bool is_hedge, Time now);
   void cancel_tasks(DrawingId id);
+  // Before all is cancelled: takes what is left of its tasks off their holders' backlogs.
+  void unbook_all(Time now);
 
   // The stripes that nobody has drawn or is drawing, and those that cannot be counted on.
   StripeMask unclaimed(DrawingId id) const { return left_by(id, true); }
@@ -123,6 +127,7 @@ class Dispatcher {
   // Whether its holder has, or has borrowed, the voxels that it was to draw.
   bool has_voxels(const Attempt& attempt) const;
   void note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now);
+  void unbook(const Attempt& attempt, Time now);
   void end(Attempt& attempt);
   void cancel(size_t attempt);
 

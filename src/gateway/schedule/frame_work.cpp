@@ -98,6 +98,11 @@ bool FrameWork::is_sketch_overdue(Time now) const {
   return !kept_ && !taken_ && sketch_ && !sketch_->is_over() && now > sketch_->plan().finish;
 }
 
+void FrameWork::withdraw_sketch(Time now) {
+  if (sketch_) sketch_->unbook(now);
+  sketch_.reset();
+}
+
 void FrameWork::stop_refining() {
   begin_no_more();
   finer_.reset();
@@ -199,7 +204,7 @@ void FrameWork::tick(Time now) {
   const bool has_time = times.finish - now > now - times.arrived;
   if (sketch_ && sketch_cuts_.grid < sparsest() && has_time && sketch_->is_failing()) {
     const Priority priority = sketch_->plan().priority;
-    sketch_.reset();
+    withdraw_sketch(now);
     begin_sketch(planner_.plan({.grid = sparsest()}, terms_for(priority, now)), now);
   }
   // A hurried frame has no time to mend such a pass either, and its retries would keep holders from others' sketches.
@@ -214,6 +219,7 @@ void FrameWork::tick(Time now) {
   for (auto* pass : {&sketch_, &finer_}) {
     if (*pass) (*pass)->tick(now);
   }
+  lacked_places_ |= finer_ && finer_->lacks_places();
 }
 
 // A hole looks like physics, so a whole picture always wins. Among others, it takes far more detail to make up for a
@@ -313,6 +319,7 @@ static bool lacks_holders(const PassContext& frame) {
 LimitedBy FrameWork::limited_by(const Manifest& manifest, RayGrid grid) const {
   if (std::ranges::count(manifest.events, EventKind::failure, &Event::kind) || lacks_holders(frame_))
     return {"failed_holders"};
+  if (lacked_places_) return {"gateway"};
   if (densest_ > 0 && grid == densest_) return {"link"};
   const Seconds demand = planner_.demand_of_full_detail();
   const std::array causes{was_loaded_ || frame_.fleet.prices.is_contended() ? "load" : "limit", "disk", "link",

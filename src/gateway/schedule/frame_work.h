@@ -31,6 +31,7 @@ class FrameWork {
   // What it needs in all, if its holders have shown that it cannot be drawn in time with however few rays.
   std::optional<Duration> failing_sketch() const;
   bool is_sketch_overdue(Time now) const;
+  bool sketch_lacks_places() const { return !kept_ && !taken_ && sketch_ && sketch_->lacks_places(); }
 
   // Lets it refine from `from` on if it has a picture, and from `anyway` on without.
   void allow_refining(Time from, Time anyway) { refine_from_ = from, refine_at_ = std::max(from, anyway); }
@@ -60,6 +61,8 @@ class FrameWork {
   Overdue overdue_of_sketch() const { return sketch_ ? sketch_->overdue() : Overdue(); }
   // Nothing for a task that is not of a pass under way.
   std::optional<RayGrid> grid_of(TaskId task) const;
+  // Its holders would report only later that it is gone, and it would get other frames refused meanwhile.
+  void withdraw_sketch(Time now);
   void cancel_all() { sketch_.reset(), finer_.reset(); }
   Outgoing take_outgoing() { return std::exchange(frame_.outgoing, {}); }
 
@@ -97,6 +100,7 @@ class FrameWork {
   RayGrid densest_ = 0;
   std::optional<Seconds> too_much_;  // The demand of a pass that it has just given up.
   bool was_loaded_ = false;          // It has had to pay for a pass.
+  bool lacked_places_ = false;       // As in Pass.
 };
 
 }  // namespace dlvr

@@ -19,6 +19,8 @@ class FrameSink : public ClientLink {
   virtual void frame(std::optional<int64_t> seq, bool final, std::string png) = 0;
   // A 503: no time even for level 3. It suggests 0 if no limit is longer.
   virtual void refused(std::optional<int64_t> seq, int retry_limit_ms) = 0;
+  // A 503 too: blocks are not where this gateway remembers them, and it cannot ask the catalog.
+  virtual void refused_from_memory(std::optional<int64_t> seq) { refused(seq, 0); }
   virtual void superseded(int64_t seq) = 0;
 };
 

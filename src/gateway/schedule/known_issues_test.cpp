@@ -62,24 +62,6 @@ TEST_F(KnownIssues, AnUnseenLooksSketchThatCompressesWellIsRefusedNeedlessly) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
 }
 
-TEST_F(KnownIssues, ASketchThatIsHandedBackAndRefusedLeavesABacklogThatCountsAgainstOthers) {
-  add_test_holders(scheduler.fleet(), 9e4);
-  request(1);
-  run_for(200ms, [](const SentTask&) { return ResultKind::declined; });
-  ASSERT_THAT(kinds_for(1), testing::ElementsAre(Received::refusal));
-  const double backlog_s = scheduler.fleet().backlog(Priority::urgent, now)[kHolders];
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(backlog_s, 0.01), "backlog_s");
-}
-
-// The loop's backlog is all tasks that are out, though their answers are spread over seconds.
-TEST_F(KnownIssues, AFrameOfThousandsOfTasksGetsAVeryShortOneRefused) {
-  for (int task = 0; task < 5000; ++task) scheduler.fleet().loop.open(Priority::normal);
-  request(std::nullopt, 300);
-  run_for(500ms, all_draw);
-  const Received::Kind ending = delivered.at(0).kind;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
-}
-
 TEST_F(KnownIssues, ASketchThatSlowsDownAfterAdmissionLeavesHolesWithNoFault) {
   request(std::nullopt);
   run_for(200ms, none_answers);

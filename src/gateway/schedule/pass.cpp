@@ -208,7 +208,8 @@ bool Pass::review(SlotId id, Time now) {
     }
     return true;
   }
-  if (has_nobody) dispatcher_.blame_replicas(slot.planned, now);
+  if (has_nobody && !planned.may_have_moved) dispatcher_.blame_replicas(slot.planned, now);
+  lacks_places_ |= has_nobody && planned.may_have_moved;
   const bool is_covered = recover(id, now);
   is_stuck_ |= !has_nobody && dispatcher_.unclaimed(slot.planned) && planned.excuse() != Excuse::none;
   if (!can_improve(slot)) close(id);

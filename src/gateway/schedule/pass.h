@@ -34,11 +34,14 @@ class Pass {
   void take(HolderId holder, TaskResult result, Time now);
   void lose(HolderId holder, Time now);
   void tick(Time now);
+  void unbook(Time now) { dispatcher_.unbook_all(now); }
 
   // Whether nothing more can come of it.
   bool is_over() const { return open_slots_ == 0; }
   // Whether its holders' answers show that it is too much as a whole.
   bool is_failing() const;
+  // Whether a block is on none of its remembered holders, and may well be on others.
+  bool lacks_places() const { return lacks_places_; }
   const Overdue& overdue() const { return dispatcher_.tally().overdue; }
   double effort_bias() const { return dispatcher_.effort_bias(); }
   // How long it takes in all, going by those answers.
@@ -92,6 +95,7 @@ class Pass {
   Time ticked_, next_doubt_;
   double spent_s_ = 0;     // Of the fleet, on work that doubles other work.
   bool is_stuck_ = false;  // A piece that came back has no holder with any hope.
+  bool lacks_places_ = false;
 };
 
 }  // namespace dlvr

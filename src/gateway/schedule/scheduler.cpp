@@ -229,6 +229,7 @@ void Scheduler::advance(Frame& frame, Time now) {
   FrameWork& work = *frame.work;
   send_orders(frame);
   const bool has_png = delivery_.has_png(frame.id);
+  if (work.sketch_lacks_places()) return refuse_from_memory(frame, now);
   if (const std::optional<Duration> needed = work.failing_sketch()) {
     const Duration lacking = std::max(frame.times.arrived + *needed, now + *needed / 2) - frame.times.finish;
     if (refuse_in_time(frame, std::max(lacking, frame.times.finish - now), *needed, now)) return;
@@ -351,8 +352,18 @@ void Scheduler::refuse(Frame& frame, Duration lacking, Duration needed, Time now
   const int64_t retry_limit_ms = frame.request.limit_ms + more / 1ms + 50;
   const std::optional<int64_t> seq = frame.seq;
   const bool has_longest = frame.request.limit_ms == kMaxLimitMs;
+  if (frame.work) frame.work->withdraw_sketch(now);
   end(frame);
   stream.sink->refused(seq, has_longest ? 0 : std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
+}
+
+// Even late, this is of more use than holes that blame healthy holders: clients take it to another gateway.
+void Scheduler::refuse_from_memory(Frame& frame, Time now) {
+  Stream& stream = streams_.at(frame.stream);
+  stream.answered = now;
+  const std::optional<int64_t> seq = frame.seq;
+  end(frame);
+  stream.sink->refused_from_memory(seq);
 }
 
 void Scheduler::supersede(Frame& frame) {

@@ -106,6 +106,7 @@ class Scheduler {
   bool refuse_in_time(Frame& frame, Duration lacking, Duration needed, Time now);
   void give_up(Frame& frame, Time now);
   void refuse(Frame& frame, Duration lacking, Duration needed, Time now);
+  void refuse_from_memory(Frame& frame, Time now);
   void supersede(Frame& frame);
   void end(Frame& frame);
 

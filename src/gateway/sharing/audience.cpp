@@ -86,7 +86,8 @@ void Audience::step(FrameId id, bool& may_plan, Time now) {
   const auto leader = members_.find(member.leader);
   const bool leader_was_refused =
       leader != members_.end() && scheduler_.has_ended(member.leader) && !leader->second.held;
-  if (leader_was_refused && !member.held && frame->refuse(now)) return;
+  // Without the catalog, it may not have been for time.
+  if (leader_was_refused && !member.held && !timestep_.is_from_memory() && frame->refuse(now)) return;
   if (!member.is_idle || follow(id, now)) {
     if (std::exchange(member.has_news, false) && !member.held->given().is_last()) frame->expect_better(now);
     return;

@@ -42,6 +42,8 @@ struct ReadyTimestep {
   Homes replicas;
   // What is on record now, or null. Only for the gateway's loop.
   std::function<Homes()> newest_replicas = [] { return nullptr; };
+  // Whether the catalog is out of reach, so that copies may have moved unseen. Likewise.
+  std::function<bool()> is_from_memory = [] { return false; };
   std::shared_ptr<const ReadyTimestep> colours;  // The field that the frame is coloured by, or null.
 };
 

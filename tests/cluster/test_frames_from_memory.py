@@ -1,0 +1,63 @@
+"""A gateway that does not reach the catalog draws no frame that the catalog would have changed."""
+
+from __future__ import annotations
+
+import numpy as np
+
+import dlvr
+from catalog_link import catalog_link
+from harness import StartCluster, manifest_of, wait_for
+
+CUT = 1  # The gateway whose link stalls.
+
+
+def test_a_frame_from_remembered_places_blames_no_healthy_holder(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", holders=12, gateways=2, groups=4)
+    with catalog_link(cluster, cluster.gateways[CUT]) as link:
+        for name in "density", "pressure", "heat":
+            cluster.run("synth", "--dataset", name, "--shape", 96, "--block", 16, "--wait", 0)
+        fog = {"scale": "linear", "unit_length": 96, "points": [[0, 1, 1, 1, 0.5]]}
+        plain = {"dataset": "pressure", "timestep": 0, "transfer": fog, "limit_ms": 20_000}
+        coloured = plain | {"dataset": "heat", "colour_by": {"dataset": "pressure"}}
+        wait_for(
+            lambda: cluster.call("POST", "/v1/frames", coloured | {"width": 64}, gateway=CUT).status == 200, "a frame"
+        )
+        link.clear()
+        cluster.run("dataset move", "pressure", "--beside", "density")
+        voxels = "/v1/datasets/pressure/timesteps/0/voxels"
+        wait_for(lambda: cluster.call("GET", voxels, gateway=CUT).status == 503, "old copies to go", 180, pause_s=1)
+
+        def is_sent_elsewhere(request: dict) -> bool:
+            answer = cluster.call("POST", "/v1/frames", request | {"width": 96}, gateway=CUT)
+            assert answer.status == 503 or -1 not in manifest_of(answer.body)["blocks"]["level"]
+            return answer.status == 503 and answer.json()["reason"] == "from_memory"
+
+        wait_for(lambda: is_sent_elsewhere(plain), "a refusal that names the cause")
+        wait_for(lambda: is_sent_elsewhere(coloured), "the same for colours")
+        with dlvr.Client([cluster.gateways[CUT].url, cluster.gateways[0].url], cluster.token) as client:
+            assert -1 not in list(client.progressive(plain | {"width": 96}))[-1].manifest["blocks"]["level"]
+
+
+def test_the_first_ready_timestep_is_not_taken_from_memory(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+
+    def save(timestep: int) -> None:
+        voxels = np.arange(16**3, dtype=np.float32).tobytes()
+        assert cluster.call("PUT", f"/v1/datasets/run/timesteps/{timestep}/blocks/0", voxels).status == 200
+
+    def drawn(**more: int) -> int | str:
+        request = {"dataset": "run", "width": 32, "limit_ms": 20_000} | more
+        answer = cluster.call("POST", "/v1/frames", request, gateway=CUT)
+        return manifest_of(answer.body)["request"]["timestep"] if answer.status == 200 else answer.json()["reason"]
+
+    with catalog_link(cluster, cluster.gateways[CUT]) as link:
+        assert cluster.call("PUT", "/v1/datasets/run", {"shape": [16] * 3, "block": 16, "timesteps": 2}).status == 200
+        save(1)
+        wait_for(lambda: drawn() == 1, "the only timestep")
+        link.clear()
+        save(0)
+        assert drawn() in ("from_memory", "no_time")
+        wait_for(lambda: drawn() == "from_memory", "a refusal that names the cause")
+        wait_for(lambda: drawn(timestep=1) == 1, "the timestep that is named")
+        link.set()
+        wait_for(lambda: drawn() == 0, "the first timestep")
