@@ -81,7 +81,7 @@ class DrawThreads {
   std::function<void()> answers_ready_;
   std::mutex mutex_;
   std::condition_variable_any work_arrived_, reading_arrived_, threads_grew_;
-  std::condition_variable became_idle_;
+  std::condition_variable became_idle_, sketches_ended_;
   DrawQueue queue_;
   ProcessorMeter processor_;
   StarvationMeter starvation_;

@@ -276,6 +276,14 @@ bool DrawQueue::has_work() const {
   return std::ranges::any_of(entries_, [this](const Entry& entry) { return can_draw(entry); });
 }
 
+bool DrawQueue::has_sketch() const {
+  for (const Entry& entry : entries_) {
+    if (entry.job->task.priority != Priority::urgent || entry.yields_to_sketches) break;
+    if (has_room(entry) && (entry.job->task.lenders.empty() || entry.is_loaded())) return true;
+  }
+  return false;
+}
+
 bool DrawQueue::has_work_before(const Job& job) const {
   const auto first =
       std::ranges::find_if(entries_, [&](const Entry& entry) { return entry.job.get() == &job || can_draw(entry); });

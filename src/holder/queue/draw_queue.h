@@ -108,6 +108,8 @@ class DrawQueue {
   void finish_read(const ReadStep& step, Time now);
 
   size_t size() const { return entries_.size(); }
+  // Whether a sketch needs the processor, and waits for no loan or link.
+  bool has_sketch() const;
   bool is_idle() const { return entries_.empty(); }
 
   // For work that did not come from the queue.

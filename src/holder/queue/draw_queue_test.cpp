@@ -324,6 +324,14 @@ TEST_F(DrawQueueTest, AnAcceptedTaskGivesWayToUrgentWorkAlone) {
   EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3, 1));
 }
 
+TEST_F(DrawQueueTest, OnlyASketchHoldsUpStorageWork) {
+  add(1, 10ms, 1s);
+  add(2, 10ms, 1s, Priority::pressing);
+  EXPECT_FALSE(queue.has_sketch());
+  add(3, 10ms, 2s, Priority::urgent);
+  EXPECT_TRUE(queue.has_sketch());
+}
+
 TEST_F(DrawQueueTest, ABackupDisplacesDetailButNoSketch) {
   add(1, 200ms, 250ms, Priority::urgent);
   add(2, 700ms, 1s);
