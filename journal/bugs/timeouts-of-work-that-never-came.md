@@ -15,3 +15,19 @@
 **Cost.** About five bytes in each heartbeat and report. A pass whose only excuse would have been such an event is dropped for the one before it. A frame with no other picture is then refused at its end, as one with [hopeless work](black-after-a-missed-refusal.md) is.
 
 **Tests.** `TrueEvents`, `OrderReceipts`, `AnswerTags`, `test_no_timeout_names_orders_that_a_narrow_link_has_held_up`
+
+## Silent holders
+
+An order that had left for a holder that then said nothing was still a `timeout`. Both cures were tried in the simulator, with any later word of the holder for a receipt.
+
+| a receipt is needed by | random scenarios that fail, of 400 | outcome |
+|---|---|---|
+| no pass | 0 | |
+| every pass | 13, seen as late refusals | Dropped. With all of a block's holders stalled, a short frame has a hole, no event for it, and no time left to be refused. |
+| all but the sketch | 0 | Kept. Three runs of 100 holders had the same worst 5% as without it. |
+
+**Cost.** A finer pass is dropped if a block of it is coarse only for orders without a receipt. A busy holder's receipt can take 0.4 s.
+
+**Still open.** A frame with holes can name an order that is still on its way. [Early timeouts](time-kept-for-the-way-out-goes-unused.md) are as they were.
+
+**Test.** `TrueEvents.AWholeFrameNamesOnlyOrdersThatWereConfirmed`

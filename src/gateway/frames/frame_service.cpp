@@ -186,7 +186,9 @@ void FrameService::write(HolderId holder, Connection& to, const Protobuf& messag
 }
 
 void FrameService::note_receipts(HolderId holder) {
-  scheduler_.fleet().holders()[holder].lacks_orders_from = lines_[holder].receipts.lacking_from();
+  HolderModel& model = scheduler_.fleet().holders()[holder];
+  model.lacks_orders_from = lines_[holder].receipts.lacking_from();
+  model.unconfirmed_from = lines_[holder].receipts.unconfirmed_from();
 }
 
 // On a narrow link even heartbeats wait. A holder whose other bytes come has not stalled, so its silence excuses

@@ -22,6 +22,7 @@ class OrderReceipts {
   }
 
   bool is_awaited() const { return !open_.empty(); }
+  Time unconfirmed_from() const { return open_.empty() ? Time::max() : open_.front(); }
   // When the first order was booked that has not left, or was overdue when its holder last spoke.
   Time lacking_from() const {
     if (!open_.empty() && open_.front() < as_of_ - kSlack) return open_.front();

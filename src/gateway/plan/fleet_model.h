@@ -47,6 +47,7 @@ struct HolderModel {
   std::array<double, 2> usual_wait_s{};  // Of the last few seconds, by kHolders and kDisks.
   Time last_booked, last_heard;
   Time lacks_orders_from = Time::max();  // What was booked then or later is known not to have reached it.
+  Time unconfirmed_from = Time::max();   // It has not said that it has that.
   std::array<Style, 16> styles{};        // The last that it was sent, as many as a connection keeps.
   KnownBricks bricks;
 

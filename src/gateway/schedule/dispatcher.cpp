@@ -335,7 +335,10 @@ std::vector<Event> Dispatcher::events(DrawingId id, Time now) const {
   std::vector<TaskFailure> failures = drawing.failures;
   for (const size_t n : drawing.attempts) {
     const Attempt& attempt = attempts_[n];
-    const bool has_arrived = attempt.sent < fleet_.holders()[attempt.holder].lacks_orders_from;
+    // Nothing stands behind a sketch, so it also names a silent holder, to which the work has really gone.
+    const HolderModel& holder = fleet_.holders()[attempt.holder];
+    const bool has_arrived =
+        attempt.sent < holder.lacks_orders_from && (is_sketch_ || attempt.sent < holder.unconfirmed_from);
     if (!attempt.owed || !has_arrived || !has_voxels(attempt)) continue;
     failures.push_back(
         {EventKind::timeout, attempt.holder, attempt.sent, now, attempt.priority, excuse_of_running(attempt)});

@@ -21,6 +21,15 @@ TEST_F(TrueEvents, NoTimeoutNamesAnOrderThatIsKnownNotToHaveArrived) {
   for (const Event& event : manifest.events) EXPECT_NE(event.holder, scheduler.fleet().name(stuck.holder));
 }
 
+TEST_F(TrueEvents, AWholeFrameNamesOnlyOrdersThatWereConfirmed) {
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.unconfirmed_from = kTestStart;
+  request(std::nullopt);
+  const BlockId block = ranked_view->ranking().front().id;
+  const Manifest& manifest = run_to_end(only_draw([&](const SentTask& task) { return level_in(task, block) != 0; }));
+  EXPECT_THAT(manifest.levels, testing::Not(testing::Contains(kMissing)));
+  EXPECT_THAT(manifest.events, testing::IsEmpty());
+}
+
 TEST_F(TrueEvents, AFailedLoanIsNoTimeoutOfItsBorrower) {
   timestep = test_timestep(256);
   const RankedBlock block{.score = 1,
