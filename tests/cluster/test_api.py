@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import pytest
 import websocket
 
-from harness import Answer, Cluster, Json, StartCluster, manifest_of, wait_for
+from harness import Answer, Cluster, Json, StartCluster, afresh, manifest_of, wait_for
 
 SMALL = {"dataset": "nova", "width": 64, "limit_ms": 30_000}
 BLOCK = "/v1/datasets/partial/timesteps/0/blocks/0"
@@ -342,13 +342,12 @@ def test_hanging_up_ends_a_posted_frame(cluster: Cluster) -> None:
             cluster.fault("slow", holder, 1)
 
 
-@pytest.mark.no_sharing
 def test_streams_that_vanish_in_mid_frame_or_during_a_cut_leave_nothing_behind(cluster: Cluster) -> None:
     gateway = cluster.gateways[0]
     streams = [Stream(cluster, cluster.token) for _ in range(30)]
     for number, stream in enumerate(streams):
         for seq in range(number):
-            stream.send(seq, width=300, timestep=seq % 3)
+            stream.send(seq, **afresh({"width": 300, "timestep": seq % 3}))
         if number % 2:
             stream.close()
     cluster.fault("cut", gateway)

@@ -140,7 +140,7 @@ def test_nothing_is_saved_in_a_dataset_that_a_recovery_would_delete(
     restore(cluster, cluster.holders)
 
     put = cluster.call("PUT", "/v1/datasets/run/timesteps/0/blocks/0", values.tobytes())
-    assert put.json()["reason"] in ("no_such_dataset", "not_recovered")
+    assert (put.status, put.json()["reason"]) in ((404, "no_such_dataset"), (409, "not_recovered"))
     assert "deleted again: run" in cluster.run("recover").stdout
     cluster.run(*load)
     cluster.run("recover")

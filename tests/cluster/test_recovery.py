@@ -137,7 +137,8 @@ def test_blocks_that_were_moved_since_the_backup_are_readable_though_their_holde
 def test_a_recovery_keeps_a_name_whose_deletion_is_unsettled(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     noise = restore_after_half_of_the_holders_have_left(cluster, drains_end=False)
-    assert cluster.run("recover", check=False).returncode != 0
+    done = cluster.run("recover", check=False)
+    assert done.returncode == 1 and "too few holders" in done.stderr and "--write-off" in done.stderr
     # Three absent holders leave no majority to settle the deletion.
     cluster.holders[2].restart()
     cluster.holders[3].kill()

@@ -7,11 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Answer, StartCluster, manifest_of, wait_for
+from harness import Answer, StartCluster, afresh, manifest_of, wait_for
 
 VIEW = {"dataset": "nova", "width": 4, "limit_ms": 2000}
 
-pytestmark = [pytest.mark.no_sharing, pytest.mark.timed]
+pytestmark = pytest.mark.timed
 
 
 def test_no_timeout_names_orders_that_a_narrow_link_has_held_up(start_cluster: StartCluster) -> None:
@@ -31,7 +31,7 @@ def test_no_timeout_names_orders_that_a_narrow_link_has_held_up(start_cluster: S
 
     def admitted_frame(timestep: int) -> Answer | None:
         before = cluster.gateways[0].metrics()["dlvr_effort_ordered"]
-        answer = cluster.call("POST", "/v1/frames", VIEW | {"timestep": timestep})
+        answer = cluster.call("POST", "/v1/frames", afresh(VIEW) | {"timestep": timestep})
         return answer if cluster.gateways[0].metrics()["dlvr_effort_ordered"] > before else None
 
     def is_held_up(timestep: int) -> bool:
