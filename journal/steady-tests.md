@@ -64,7 +64,7 @@ still writing. And a test of the viewer counted its requests only after the one 
 
 Logging every `wait_for` that took over a quarter of its time showed only fixed periods of the system. The closest are the scrub's (39 s of 48) and a write's timeout (20 s of 30).
 
-Clusters now share frames, as the product does. A test that repeats a view to see a fault or to make load is marked `no_sharing`, since a recent picture would pass it unseen.
+Clusters now share frames, as the product does. A test that repeats a view to see a fault or to make load was at first marked `no_sharing`, since a recent picture would pass it unseen.
 
 Later runs found two more, each once.
 
@@ -89,3 +89,36 @@ Under the sanitizer that takes 210 to 290 ms, against 15 on one core with AVX2. 
 Timing one picture when a gateway starts would remove the assumption, and has not been done.
 
 The six had late answers, mostly refusals, or early `timeout`s. Two instrumented clusters shared two cores, so the gateways were probably starved. [Later runs](bugs/black-frame-under-sanitizers.md) measured that.
+
+## With nodes paused at random
+
+To make rare orders common, a throwaway plugin paused a random node of each test's cluster about every 0.6 s, for 50 to 400 ms, and held up two restarts in five for up to 1.5 s.
+Nine or ten workers shared six cores, on which builds also ran. Of about 950 such runs of untimed tests, 137 of them with pauses of up to 0.9 s, none failed by a race.
+The guess that many tests race a restarted gateway was not borne out. The one failure came in 610 runs without pauses.
+
+| test | cause | fix |
+|---|---|---|
+| A part-time holder is not waited for for ever | The restart that declares it took 1.7 s. Until then it is a steady holder, with a grace period of 1 s, so its copies had gone before the test began. | The gateway is down during that restart. |
+
+Holders draw only on idle cores, so the untimed tests now have a worker for every two cores.
+
+## Tests that had been loosened
+
+A model compared these commits with today's tests.
+
+| commit | what it changed | verdict |
+|---|---|---|
+| `6e1ec5d4` | The failover on swamped holders came to excuse any exception. | Loosened. It is not restored here. |
+| `49f342a9` | Python may take a smaller PNG in the failover on saturated holders. | Loosened, for a refusal that comes before the fault. It is not restored here. |
+| `44b4d12c`, `108f971e` | The slow revocation's expected failure was no longer strict. | The bug is fixed, and the test must now pass, within the same 20 s. |
+| `108f971e` | A holder was slowed 400 times, and not 1,000, during a drain. | Restored, since the note that held the drain up is no longer paced. |
+| `496f65f6` | Two cases of copying at 3,000 holders became expected failures. | Both must now pass: one at its old bar, the other at one that [the links allow](copying.md). The scavenger's bar beside bursts stays lowered. It concerns speed alone. |
+| `813a8e0a` | A timeout may come earlier the longer its delivery took, with no cap. | Kept, as that is the rule: 250 ms and twice the real delivery. The old check credited a guessed delivery too. A new test holds the checker to the rule within 1 ms. |
+| `1291d574`, `0eecb5fb` | A lagging gateway gets 30 tries, and not 8. | Kept. A false denial now fails the test at once, where it used to be passed over. |
+| `c34ff415` | Recovery became automatic, and its tests were rewritten. | Most changes follow from that, such as 503 for 409, or no refusal before a `dlvr recover` that is no longer needed. Three checks had been weakened without need, and are exact again: an append's reason, an upload's status, and the complaint about an unsettled deletion. |
+| `edc66e88` | Clusters moved to memory. | 17 tests of saving and power cuts are marked `on_disk`. They run by themselves on a real disk, and passed four times each. |
+
+That complaint names the running gateway as one "that cannot be reached", since it means the session from before its disk was wiped.
+
+Most fault tests now share frames, as the product does. `afresh` changes the background by 10⁻¹², so the picture and the work stay the same, but no recent frame can stand in.
+`Noise.draws_whole` asks for both the usual view and a fresh one. `no_sharing` remains where a test repeats a view to make load or to time a link, and in `test_slow_catalog.py` and `test_failover_at_peak.py`.
