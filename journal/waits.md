@@ -8,12 +8,12 @@ The list comes from a search of the nodes' code for waits without a time, `Time:
 |---|---|
 | A frame | Its limit. |
 | A change of a description, token or node | 18 s. It says `outcome_unknown` then. |
-| An upload, a loader's plan or commit, a read, a list, a description, a histogram, the status | One `Deadline` of 50 s, or its client's leaving. |
+| An upload, a loader's plan or commit, a read, a list, a description, a histogram, the status | One `Deadline` of 60 s, or its client's leaving. |
 | A reduction or derivation | Its client's leaving, or a time without progress. It may rightly take hours. |
 | A drain's check | Only its steps have limits. Its command asks again. |
 
 We weighed three kinds of deadline for uploads and reads. A fixed one refuses large blocks on narrow links. One that grows with the bytes lets a large block wait minutes for the catalog. So the clock stands still while voxels move or queue for the link, and those waits end by the next table.
-50 s leaves room for a catalog that takes 1.2 s a call. dlvr's own clients try again after 30 s or more, and hanging up ends the first call.
+60 s leaves room for a catalog that takes 1.2 s a call. dlvr's own clients try again after 30 s or more, and hanging up ends the first call.
 
 A refusal other than `outcome_unknown` means that this call has recorded nothing, and never will. Its copies stay set aside on holders, and a recovery of a lost catalog can still record them.
 

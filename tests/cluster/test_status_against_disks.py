@@ -53,4 +53,3 @@ def test_the_status_matches_the_disks_after_random_faults(start_cluster: StartCl
         history.append([f"{holder} {strike(holder, dice, noise.blocks)}" for holder in struck])
         cluster.wait_until_serving()
         wait_for(is_true, f"the status to match the disks after {history}")
-        print(history[-1], status_of(cluster)["repair"])

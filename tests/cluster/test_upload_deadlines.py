@@ -5,7 +5,6 @@ from __future__ import annotations
 import base64
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -47,7 +46,7 @@ def test_an_upload_that_the_catalog_drags_out_is_refused_and_never_saved(
         began = time.monotonic()
         refusal = upload(noise, 1)
         is_quick.set()
-        assert time.monotonic() - began < 60
+        assert time.monotonic() - began < 70
         assert refusal.status == 503 and refusal.json()["reason"] != "outcome_unknown"
         wait_for(lambda: is_saved(noise.put(2)), "an upload that queues behind it")
         assert saved_blocks(noise) == [0, 2]

@@ -16,6 +16,7 @@ constexpr size_t kPageBytes =
     kPageBlocks * (sizeof(Summary) + sizeof(Fingerprint) + sizeof(VoxelHash) + 3 * kCopies) + 256;
 constexpr size_t kPagesPerTxn = std::min(kMaxTxnOperations / 2 - 2, kMaxTxnBytes / kPageBytes);
 static_assert(kPagesPerTxn >= kPagesOfSummariesPerTxn);
+constexpr int kFencesPerAudit = 2;
 constexpr Duration kContentionTimeout = std::chrono::seconds(20);
 
 KeyValue only(const std::vector<KeyValue>& range) { return range.empty() ? KeyValue() : range[0]; }
@@ -160,40 +161,59 @@ Async<> BlockWriter::confirm_fenced(const Pages& pages, const record::Fence& fen
   co_await for_each_index(fenced.size(), fenced.size(), confirm_one);
 }
 
+std::map<uint32_t, bool> BlockWriter::needs_summaries(const Pages& pages) {
+  std::map<uint32_t, bool> by_number;
+  for (const auto& [numbers, items] : pages) {
+    for (const Item& item : items) by_number[item.change().block / kPageBlocks] |= item.change().summary.has_value();
+  }
+  return by_number;
+}
+
 Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey timestep, const Pages& pages) {
   const std::string dataset_key = keys::kDatasets + dataset.description.name;
   std::vector<KeyRange> wanted = {{dataset_key}, {keys::kFence}, {keys::kRecovering}, {keys::kBeacon}};
-  std::map<uint32_t, bool> needs_summaries;
-  for (const auto& [numbers, items] : pages) {
-    for (const Item& item : items)
-      needs_summaries[item.change().block / kPageBlocks] |= item.change().summary.has_value();
-  }
-  for (const auto& [number, has_saves] : needs_summaries) {
+  for (const auto& [number, has_saves] : needs_summaries(pages)) {
     wanted.push_back({keys::of(keys::kReplicas, keys::Page{timestep, number})});
     if (has_saves) wanted.push_back({keys::of(keys::kSummaries, keys::Page{timestep, number})});
   }
   const Time began = Clock::now();
   const Snapshot snapshot = co_await catalog_.etcd().read(wanted);
-  std::map<std::string, KeyValue> found;
+  Records found;
   for (size_t i = 0; i < wanted.size(); ++i) found[wanted[i].key] = only(snapshot.ranges.at(i));
   if (!dataset.is_continued_by(found[dataset_key])) throw no_such_dataset(dataset.description.name);
+  // A slow holder costs the others no more than that read has.
+  const Duration patience = Clock::now() - began;
+  // The watch brings each new fence, so one needs no new read.
+  for (int fences = 0;; ++fences) {
+    const Directory& directory = catalog_.directory();
+    if (directory.fence_revision > found[keys::kFence].revision && fences <= kFencesPerAudit) {
+      found[keys::kFence] = {keys::kFence, directory.fence.SerializeAsString(), directory.fence_revision};
+    } else if (fences > 0) {
+      co_return false;
+    }
+    const bool is_written = co_await try_commit(dataset, timestep, pages, found, patience);
+    if (is_written) co_return true;
+  }
+}
+
+Async<bool> BlockWriter::try_commit(const DatasetEntry& dataset, TimestepKey timestep, const Pages& pages,
+                                    Records found, Duration patience) {
   record::Fence fence;
   parse_record(found[keys::kFence].value, fence);
-  // A slow holder costs the others no more than that read has.
-  co_await confirm_fenced(pages, fence, found[keys::kFence].revision, Clock::now() - began);
+  co_await confirm_fenced(pages, fence, found[keys::kFence].revision, patience);
   Directory state;
   state.apply(found[keys::kRecovering]);
 
   Txn txn;
   std::vector<size_t> to_pack;
-  for (const std::string& key : {dataset_key, keys::kFence, keys::kRecovering})
+  for (const std::string& key : {keys::kDatasets + dataset.description.name, keys::kFence, keys::kRecovering})
     txn.unchanged.emplace_back(key, found[key].revision);
   const auto stored_page = [&](uint32_t number) {
     return ReplicasPage::decode(found[keys::of(keys::kReplicas, keys::Page{timestep, number})].value,
                                 page_size(dataset.description.geometry.block_count(), number));
   };
   Drafts drafts;
-  for (const auto& [number, has_saves] : needs_summaries)
+  for (const auto& [number, has_saves] : needs_summaries(pages))
     drafts[number] = {stored_page(number),
                       std::move(found[keys::of(keys::kSummaries, keys::Page{timestep, number})].value)};
   for (const auto& [numbers, items] : pages) {

@@ -54,14 +54,18 @@ class BlockWriter {
   // By the numbers of the pages that must be written together. Each request's items lie side by side.
   using Pages = std::map<std::set<uint32_t>, std::vector<Item>>;
   struct Draft;
+  using Records = std::map<std::string, KeyValue>;
   using Drafts = std::map<uint32_t, Draft>;
 
   static bool saves(const std::vector<Item>& items);
+  static std::map<uint32_t, bool> needs_summaries(const Pages& pages);
   static void apply_request(std::span<const Item> items, const record::Fence& fence, bool is_closed, Drafts& drafts);
   Async<> confirm_fenced(const Pages& pages, const record::Fence& fence, Revision raised_at, Duration patience);
   Async<> flush(DatasetPtr dataset, TimestepKey timestep);
   Async<> write_some(const DatasetEntry& dataset, TimestepKey timestep, Pages& waiting);
   Async<bool> try_write(const DatasetEntry& dataset, TimestepKey timestep, const Pages& pages);
+  Async<bool> try_commit(const DatasetEntry& dataset, TimestepKey timestep, const Pages& pages, Records found,
+                         Duration patience);
 
   asio::io_context& loop_;
   Catalog& catalog_;

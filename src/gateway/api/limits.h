@@ -46,7 +46,7 @@ constexpr double kUserFillerBytesPerS = 8 << 20;
 // Refused calls count too. A user who is this much further past a rate is not read from until it has caught up.
 constexpr double kOverdraftS = 1;
 
-constexpr Duration kLongestCall = std::chrono::seconds(50);   // See deadline.h.
+constexpr Duration kLongestCall = std::chrono::seconds(60);   // See deadline.h.
 constexpr Duration kStallTimeout = std::chrono::seconds(20);  // For a first header, or progress in a body.
 constexpr Duration kIdleTimeout = std::chrono::seconds(120);
 
