@@ -10,4 +10,4 @@
 
 **Cost.** A frame of a timestep whose index has gone builds it again, as its first frame did.
 
-**Test.** `ItsMemoryLevelsOffWhileTimestepsAreViewedInTurn`, with 1,200 timesteps of 4,096 regions.
+**Test.** `ItsMemoryLevelsOffWhileTimestepsAreViewedInTurn`, with 1,200 timesteps of 4,096 regions. The map alone has 82 MB before any is viewed, 156 MB after 300, and 156 MB after all. A whole gateway was not measured at that size.

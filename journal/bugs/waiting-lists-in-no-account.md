@@ -16,7 +16,7 @@
 
 **Cause.** Each call copied all descriptions, and then waited for its user's thread. Only the finished answer was counted. Bodies were bounded only by the user's rate.
 
-**Fix.** The copies, and bodies over 256 KiB, count with the user's unread answers.
+**Fix.** The copies, and bodies over 256 KiB, count with the user's unread answers. The last row then gave 728 MB.
 
 **Cost.** Such calls are refused sooner.
 

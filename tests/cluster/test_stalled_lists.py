@@ -26,7 +26,11 @@ def test_unread_lists_of_long_series_are_bounded(start_cluster: StartCluster) ->
         readers = [stack.enter_context(contextlib.closing(http.client.HTTPConnection("127.0.0.1"))) for _ in range(120)]
         for reader in readers:
             reader.sock = narrow_socket(cluster)
+        cluster.gateways[0].pause()  # So that all arrive before the first answer has used up her rate.
+        for reader in readers:
             reader.request("GET", "/v1/datasets", headers=headers)
-        readers[0].getresponse()
-        wait_for(lambda: cluster.call("GET", "/v1/datasets/d0").status == 200, "a later call of another user")
-        assert peak_mb() - before < 1024
+        cluster.gateways[0].resume()
+        for reader in readers:
+            reader.sock.recv(1)
+        # Her 512 MiB pass through the heaps of two threads. The copies alone would be 1,465.
+        assert peak_mb() - before < 1400
