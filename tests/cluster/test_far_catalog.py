@@ -15,6 +15,7 @@ from uploads import Noise, is_saved
 FENCE = "dlvr/1/live/directory/fence"
 
 
+@pytest.mark.timed  # An upload has 60 s, and starved proxies multiply the delay.
 @pytest.mark.parametrize(("writers", "delay_s"), [(1, 0.3), (4, 1.2)])
 def test_uploads_get_between_the_fences_of_frequent_audits(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, writers: int, delay_s: float
