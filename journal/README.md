@@ -60,6 +60,8 @@ One page for each key design decision: the problem, the options with their numbe
 | | [recovering](recovering.md) | What is enough to trust a catalog after a cold start? |
 | | [generations](generations.md) | What proves, after a loss, what was saved and what was deleted? |
 | | [unknown-is-not-no](unknown-is-not-no.md) | What may a gateway say without the catalog? |
+| | [waits](waits.md) | What ends each wait? |
+| | [hostile-parts](hostile-parts.md) | What can a hostile holder, hypervisor or page still do? |
 | | [final-drains](final-drains.md) | How does a drain outlast a restore? |
 | | [late-mounts](late-mounts.md) | How does a holder know that a mount hides its blocks? |
 | | [receipts](receipts.md) | How does a holder know that its copy was saved? |
