@@ -69,7 +69,7 @@ def _is_unsigned(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> bool:
 
 def netcdf_default_fill(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> list[float]:
     """What NetCDF leaves where nothing was written. For bytes and _Unsigned, that number may well be data."""
-    if "_FillValue" in attributes or _is_unsigned(attributes, dtype):
+    if "_FillValue" in attributes or _is_unsigned(attributes, dtype) or _range_that_needs_unsigned(attributes, dtype):
         return []
     if dtype.kind == "f":
         return [9.9692099683868690e36]
@@ -90,6 +90,7 @@ class Encoding:
     is_unsigned: bool = False  # Signed integers stand for unsigned ones.
     # What may mean no data or be a true value, and the refusal of an array that holds any such.
     doubt: tuple[Encoding, str] | None = None
+    is_doubt_final: bool = False  # Such numbers were misread, so the user cannot declare them true.
 
     @classmethod
     def of(cls, attributes: Mapping[str, Any], dtype: np.dtype[Any], more_fills: Iterable[float] = ()) -> Encoding:

@@ -212,7 +212,7 @@ class Volume:
             fill_values=(*own.fill_values, *fill_values),
             scale=own.scale * scale,
             offset=own.offset * scale + offset,
-            doubt=None if any(map(math.isnan, fill_values)) else own.doubt,
+            doubt=None if any(map(math.isnan, fill_values)) and not own.is_doubt_final else own.doubt,
         )
 
     @property

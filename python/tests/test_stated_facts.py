@@ -201,6 +201,17 @@ def test_only_negative_shorts_raise_that_question(marks, opener):
         opener("high").survey()
 
 
+def test_shorts_that_the_user_calls_unsigned_keep_every_value_or_are_refused():
+    values = np.uint16([[[5, 32769, 60000]]])
+    for name, marks in ("plain", {}), ("marked", {"_FillValue": np.int16(-1)}):
+        attributes = {"valid_range": np.int32([0, 65534]), **marks}
+        xarray.DataArray(values.view("i2"), dims=tuple("zyx"), name="n", attrs=attributes).to_netcdf(name)
+        (volume := open_volume(name, fill_values=[np.nan])).survey()
+        np.testing.assert_array_equal(whole(volume), values)
+    with pytest.raises(BadVolume, match="overlooked"):
+        Volume(xarray.load_dataarray("marked"), fill_values=[np.nan]).survey()
+
+
 def test_the_user_says_the_time_if_a_title_may_give_that_of_day():
     Path("a.vtk").write_text(f"# vtk DataFile Version 3.0\nrho, written at time=1405\n{BODY}")
     with pytest.raises(BadVolume, match=r"time of day.*--times"):

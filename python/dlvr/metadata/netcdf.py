@@ -152,7 +152,7 @@ def _what_is_left(array: Any) -> Encoding:
         inherited = Encoding.of(attributes, array.dtype, [*unwritten, *marks])
         certain = inherited.without_range()
     if overlooked.doubt:
-        return replace(certain, doubt=(inherited, _READ_AS_SIGNED))
+        return replace(certain, doubt=(inherited, _READ_AS_SIGNED), is_doubt_final=True)
     is_its_files = not array._in_memory and array.chunks is None  # It has not been read, so nothing has changed it.
     if is_its_files or inherited == certain or inherited.doubt:
         return inherited
