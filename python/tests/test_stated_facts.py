@@ -205,7 +205,8 @@ def test_shorts_that_the_user_calls_unsigned_keep_every_value_or_are_refused():
     values = np.uint16([[[5, 32769, 60000]]])
     for name, marks in ("plain", {}), ("marked", {"_FillValue": np.int16(-1)}):
         attributes = {"valid_range": np.int32([0, 65534]), **marks}
-        xarray.DataArray(values.view("i2"), dims=tuple("zyx"), name="n", attrs=attributes).to_netcdf(name)
+        array = xarray.DataArray(values.view("i2"), dims=tuple("zyx"), name="n", attrs=attributes)
+        array.to_netcdf(name, format="NETCDF3_CLASSIC")
         (volume := open_volume(name, fill_values=[np.nan])).survey()
         np.testing.assert_array_equal(whole(volume), values)
     with pytest.raises(BadVolume, match="overlooked"):
