@@ -11,5 +11,9 @@ def test_a_page_of_the_same_origin_cannot_script_a_viewer_that_it_opens(
 ) -> None:
     browser.driver.get(start_cluster(holders=3).gateways[0].url + "/")
     browser.run("window.viewer = window.open('/')")
-    reach = "return viewer.closed ? 'cut off' : viewer.document.getElementById('token') && 'has the field'"
+    # For a moment before it counts as closed, its document is refused.
+    reach = """
+        if (viewer.closed) return 'cut off';
+        try { return viewer.document.getElementById('token') && 'has the field'; } catch { return null; }
+    """
     assert wait_for(lambda: browser.run(reach), "the viewer to load") == "cut off"
