@@ -29,5 +29,6 @@ A gateway answers from its copy of the catalog. When it could not catch up, it u
 ## What is left
 
 - [Frames from remembered places](bugs/frames-from-memory.md) still lack a block if all three of its former holders are down.
+- A frame that states no timestep gets the first that the gateway knows to be ready. Its manifest names it.
 - The viewer uses a list from memory, if no gateway has a better one, with no notice of its own.
 - This list covers the catalog's callers. Holders' notes are in [generations](generations.md). The rest of the holders, and the viewer, have not been searched line by line.

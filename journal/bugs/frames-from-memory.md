@@ -9,13 +9,14 @@ And a frame that named no timestep got timestep 1, though timestep 0 had been co
 
 **Fix.** While the catalog is out of reach, an absent copy is no event, and nor is work that came back when its colours were to be borrowed. If that leaves a block of the sketch with no holder, the frame is refused
 with `from_memory`, which clients take to another gateway. If only finer levels are missing, the frame keeps its whole, coarser picture, limited by `gateway`.
-A default timestep other than 0 is chosen only after catching up.
+
+**What failed.** A default timestep other than 0 was chosen only after catching up. A model testing the storage then had all 15 such frames refused with a healthy catalog 70 ms away, and all 16 with one that was down, where frames are promised.
+A gateway cannot tell a catalog that is down from one that only it cannot reach. So this was undone: the frame shows a ready timestep, and its manifest says which.
 
 **Wrong guess.** That holders must first learn to tell a moved copy from a lost one, since frames are promised when holders and catalog are both lost. But a lost holder does not answer, and one that gave a copy up does.
 
 **Cost.** Without the catalog, a block whose last copy is damaged gets its frames refused, where they had a true hole. The refusal comes when the block's holders have all answered, which can be after 200 ms.
-While timestep 0 is not ready, a frame that names none takes a round trip to the catalog, and with a limit of up to 5 s is refused if that is over 130 ms.
 
 **Still open.** If all three former holders of a block are down, say drained and switched off, the frame has a hole and names them. Nothing tells that from the loss for which a frame is promised.
 
-**Tests.** `test_frames_from_memory.py`
+**Tests.** `test_frames_from_memory.py`, of which `test_the_first_ready_timestep_is_not_taken_from_memory` is expected to fail.

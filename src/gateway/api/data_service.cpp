@@ -266,20 +266,15 @@ Async<void> DataService::require_lease() const { return parts_->lease.require();
 
 Async<ReadyTimestep> DataService::ready_timestep(std::string name, std::optional<uint32_t> timestep,
                                                  std::optional<FrameLimit> frame) {
-  // Otherwise an earlier one may have become ready.
-  const auto is_certain = [&](const ReadyTimestep& ready) { return timestep || ready.facts->key.timestep == 0; };
   try {
-    ReadyTimestep ready = co_await parts_->known_timestep(name, timestep, frame);
-    if (is_certain(ready)) co_return ready;
+    co_return co_await parts_->known_timestep(name, timestep, frame);
   } catch (const Fault& fault) {
     if (fault.kind == FaultKind::unavailable) throw;
   }
   Async<Freshness> catching_up = frame ? parts_->catch_up_for(*frame) : parts_->context.catalog.catch_up_unless_down();
   const Freshness freshness = co_await std::move(catching_up);
   try {
-    ReadyTimestep ready = co_await parts_->known_timestep(name, timestep, frame);
-    if (is_certain(ready) || freshness == Freshness::current) co_return ready;
-    throw Fault(FaultKind::conflict, "not_ready", "timestep: name one, as the first is not ready");
+    co_return co_await parts_->known_timestep(name, timestep, frame);
   } catch (const Fault& fault) {
     const bool is_denial = fault.reason.starts_with("no_such_") || fault.reason == "not_ready";
     if (is_denial && freshness == Freshness::from_memory) throw from_memory(fault);
