@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 |---|---|---|
-| A grace or scrub period of 1e10 s acted as 0. | It overflowed the clock's nanoseconds. | A policy's period counts as ten years at most. |
+| A grace or scrub period of 1e10 s acted as 0. | It overflowed the clock's nanoseconds. | A node counts a policy's period as ten years at most. Cutting it in the site's files too, as we first did, made `install` refuse a new site. |
 | `install` left a role running that the list no longer had. | It looked only at the listed roles. | It stops those that were installed under the same host name. |
 | `gateway.tls_certificate` in `shared.toml` was ignored. | Only `--set` refused a node's own keys. | The file's are refused too. |
 | `dlvr up` set a node's `data_dir` back, so it started empty. | It placed every node in the folder again, in case that had moved. | It moves only a `data_dir` that lay in the folder. |

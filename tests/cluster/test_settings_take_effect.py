@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import time
 
+import tomllib
+
 from harness import StartCluster, dlvr, wait_for
 from test_deploy import Site, site
 from uploads import Noise, block_bytes_on, copies_on, status_of
@@ -56,6 +58,14 @@ def test_a_nodes_own_key_in_the_shared_file_is_refused(site: Site) -> None:
         shared.write("[gateway]\ntls_certificate = '/etc/ssl/ours.pem'\n")
     renewal = dlvr("keys", "renew", "--site", site.secrets, "--hosts", site.hosts, check=False)
     assert renewal.returncode != 0 and "gateway.tls_certificate cannot be shared" in renewal.stderr
+
+
+def test_a_site_keeps_an_endless_period_as_it_was_given(site: Site) -> None:
+    """Or `install` would take it for a setting that a new site drops."""
+    list_hosts(site, "gateway")
+    site.keys("init", "--hosts", site.hosts, "--set", "policy.set_aside_s=1e9")
+    issued = site.secrets / "machines" / site.host(9) / "gateway/node.toml"
+    assert tomllib.loads(issued.read_text())["policy"]["set_aside_s"] == 1e9
 
 
 def test_revoking_an_unknown_name_claims_nothing_of_gateways(start_cluster: StartCluster) -> None:

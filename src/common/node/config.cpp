@@ -73,9 +73,6 @@ void assign(NodeConfig& config, const std::string& wanted, const toml::node& val
     if (key != wanted) return;
     known = true;
     member = value_of<T>(key, value);
-    if constexpr (std::is_same_v<T, double>) {
-      if (key.starts_with("policy.") && key.ends_with("_s")) member = std::min(member, kLongestPeriodS);
-    }
     if constexpr (std::is_same_v<T, fs::path>) {
       if (!member.empty()) member = (base / member).lexically_normal();
     }
@@ -119,6 +116,11 @@ NodeConfig NodeConfig::load_partial(const fs::path& file) {
 NodeConfig NodeConfig::load(const fs::path& file) {
   NodeConfig config = load_partial(file);
   if (config.advertise.empty() || config.listen.empty()) config.advertise = config.listen;
+  for_each_key(config, []<class T>(std::string_view key, T& member) {
+    if constexpr (std::is_same_v<T, double>) {
+      if (key.starts_with("policy.") && key.ends_with("_s")) member = std::min(member, kLongestPeriodS);
+    }
+  });
   config.validate();
   return config;
 }
