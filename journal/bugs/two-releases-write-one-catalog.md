@@ -8,7 +8,9 @@
 
 **Fix.** The catalog has a format, which a gateway writes as it starts. Earlier releases ignore unknown keys, so it lies where they fail to read it. They are then like any gateway that is cut off from the catalog: they change nothing, and serve only while half of the holders vouch for them.
 
-**Cost.** Going back to 0.4.0 takes an earlier back-up. A model testing this fix found that a second upgrade then voids the tokens once more. That is kept: the holders have stamps that the catalog lacks, so it has indeed gone back.
+**Cost.** There is no going back to 0.4.0.
+
+**Wrong guess.** At first we allowed that, with an earlier back-up. A model testing this fix then lost data: 0.4.0 stamps no upload, so at the next upgrade an older signed deletion covered the later blocks, and destroyed them. It voided the tokens too. So a holder's store now has version 3, which 0.4.0 refuses.
 
 **Not chosen.** To stamp nothing while an old session is on record. An old gateway that was off could still start later.
 

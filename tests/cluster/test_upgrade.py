@@ -85,7 +85,7 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     for holder in cluster.holders:
         assert holder.metrics()["dlvr_damaged_copies"] == 0
         identity, released = ((folder / "identity").read_bytes() for folder in (holder.dir, tmp_path / holder.id))
-        assert identity[:16] == b"DLVS\2\0\0\0" + released[8:16], "the same store, in a version that 0.2.0 refuses"
+        assert identity[:16] == b"DLVS\3\0\0\0" + released[8:16], "the same store, in a version that 0.4.0 refuses"
 
     if release in WITH_RAW_PACKS:
         packs = [node.dir / path.name for node in cluster.holders for path in (tmp_path / node.id).glob("*.blocks")]

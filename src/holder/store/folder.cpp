@@ -15,7 +15,7 @@ namespace {
 
 // A folder of version 1 is raised when it is opened, since a program that reads only 1 deletes packs that it does not
 // know.
-constexpr uint32_t kOldestStoreVersion = 1, kStoreVersion = 2;
+constexpr uint32_t kOldestStoreVersion = 1, kStoreVersion = 3;
 constexpr size_t kWriteStepBytes = 1 << 20;
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kListingName = "listing";
@@ -130,7 +130,7 @@ bool has_store(const std::filesystem::path& dir) {
 
 Folder::Folder(std::shared_ptr<Disk> disk) : disk_(std::move(disk)), boot_id_(random_id()) {
   const std::optional<Identity> found = read_identity(*disk_);
-  if (found && found->version != kStoreVersion && found->version != kOldestStoreVersion) {
+  if (found && (found->version > kStoreVersion || found->version < kOldestStoreVersion)) {
     throw Fault(FaultKind::conflict, "store_version",
                 fmt::format("the data folder has format {}, and this program reads {}", found->version, kStoreVersion));
   }
