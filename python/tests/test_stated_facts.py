@@ -169,6 +169,7 @@ def test_bounds_place_the_cells_of_an_array_of_xarray():
     with pytest.raises(BadVolume, match=r"bounds.*origin=\[-0.5, -0.5, -1.0\]"):
         Volume(loaded)
     assert Volume(loaded, origin=(0, 0, 0)).spacing == [1, 1, 2]
+    assert as_volumes([loaded], {"origin": (0, 0, 5)})[0].origin[2] == 5
 
 
 def test_the_least_value_of_a_smooth_tile_is_no_blank():

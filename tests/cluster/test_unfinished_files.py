@@ -115,6 +115,15 @@ def test_a_field_around_an_obstacle_loads(routes):
         result.check(values)
 
 
+@pytest.mark.parametrize(
+    "profile", [np.maximum(np.arange(48) - 11.5, 0), np.pad(np.ones(36), 6)], ids=["thinning out", "padded"]
+)
+def test_a_field_in_a_layer_loads(routes, profile):
+    values = (profile[:, None, None] * (DENSE + 9)).astype("f4")
+    for result in loads(routes, values, range(48)):
+        result.check(values)
+
+
 def test_an_absent_chunk_is_refused_though_it_reads_as_no_data(routes):
     layout = {"shape": DENSE.shape, "dtype": "f4", "chunks": (24, 48, 48)}
     zarr.open("store", "w", fill_value=np.nan, **layout)[:24] = DENSE[:24]

@@ -98,10 +98,22 @@ def breaks_off(array: Sliceable, box: Sequence[slice], fill: Any) -> bool:
     return bool(np.all(last != fill) and last.min() < last.max())
 
 
-def _share_around(is_zero: Any, at: int) -> slice | None:
-    """The run of zeros there, if it is what an even division of the line among some writers would give to one."""
+def _fades(inwards: Any) -> bool:
+    sizes = np.abs(inwards[:3].astype(float))
+    return len(sizes) == 3 and bool(sizes[0] < sizes[1] and 2 * sizes[0] < sizes[2])
+
+
+def _share_around(line: Any, at: int) -> slice | None:
+    """The run of zeros there, if it is what an even division of the line among some writers would give to one.
+
+    Padding at both ends is none, and nor is a margin into which the field fades.
+    """
+    is_zero = line == 0
     ends = np.flatnonzero(~np.pad(is_zero, 1)) - 1
     start, stop, size = int(ends[ends < at][-1]) + 1, int(ends[ends > at][0]), len(is_zero)
+    is_padding = is_zero[0] and is_zero[-1] and stop - start < size
+    if is_padding or (start == 0 and _fades(line[stop:])) or (stop == size and _fades(line[:start][::-1])):
+        return None
     for writers in range(1, min(size // _LEAST_TILE, _MOST_WRITERS_A_SIDE) + 1):
         least, spare = divmod(size, writers)
         before, shift = divmod(start, least)  # Each writer before it may have one of the spare cells, or the last all.
@@ -133,11 +145,11 @@ def lacks_a_share(array: Sliceable, box: Sequence[slice]) -> bool:
     own, above, before = rows[1:, 1:], rows[:-1, 1:], rows[1:, :-1]
     if rows.all() or np.sum((own != 0) & (own != above) & (own != before)) <= _LEAST_SHARE_VARYING * np.sum(own != 0):
         return False
-    if not all(_share_around(row == 0, int(np.argmax(row == 0))) for row in rows if not row.all()):
+    if not all(_share_around(row, int(np.argmax(row == 0))) for row in rows if not row.all()):
         return False
     first, column = np.argwhere(rows == 0)[0].tolist()
     point = *starts[first], column
-    share = [_share_around(line(point, axis) == 0, point[axis]) for axis in range(3)]
+    share = [_share_around(line(point, axis), point[axis]) for axis in range(3)]
     return all(share) and holds_only(array, within(*share), 0)
 
 

@@ -22,11 +22,19 @@ constexpr int32_t kMostWritersASide = 16, kLeastShare = 4;
 constexpr double kLeastShareVarying = 0.9;
 
 // The ends of the run of zeros there, if it is what an even division of the line among some writers would give to one.
+// Padding at both ends is none, and nor is a margin into which the field fades.
 std::optional<std::pair<int32_t, int32_t>> share_around(const std::vector<double>& line, int32_t at) {
   const auto size = static_cast<int32_t>(line.size());
   int32_t start = at, stop = at;
   while (start > 0 && line[start - 1] == 0) --start;
   while (stop < size && line[stop] == 0) ++stop;
+  const auto fades = [&](int32_t edge, int32_t inside) {
+    return inside >= 0 && inside < size && std::abs(line[edge]) < std::abs(line[(edge + inside) / 2]) &&
+           2 * std::abs(line[edge]) < std::abs(line[inside]);
+  };
+  const bool is_padding = line.front() == 0 && line.back() == 0 && stop - start < size;
+  if (is_padding || (start == 0 && fades(stop, stop + 2)) || (stop == size && fades(start - 1, start - 3)))
+    return std::nullopt;
   for (int32_t writers = 1; writers <= std::min(size / kLeastShare, kMostWritersASide); ++writers) {
     // Each writer before it may have one of the spare cells, or the last all.
     const int32_t least = size / writers, spare = size % writers, more = stop - start - least;
