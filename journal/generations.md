@@ -9,40 +9,40 @@ A catalog can go back only at a cold start or a restore, and members mark both. 
 
 - A write-off counts only in the generation in which it was given. In a later one it only says that the holder has yet to be listed. A recovery that ends without the holder carries it over.
 - A drain that 0.3.0 ended without a revocation counts as unfinished after a loss.
-- Each dataset has a **stamp**. Every edit raises it, and so does the dataset's first upload in a generation. A holder syncs the stamped description before an upload to it is recorded.
+- Each dataset has a **stamp**, a version vector that counts its edits in each generation. Its first upload in a generation counts as an edit. A holder syncs the stamped description before any copy on it is recorded.
 
-A new stamp is one above the highest known, or the time in milliseconds if that is higher. So the clock matters only against stamps that no holder has told of. A wrong clock can do harm only if the
-catalog has forgotten an edit, all holders that knew of it are given up, and the gateway's clock is still before the time of that edit.
+Descriptions merge: the most timesteps, and the most edits in each generation. A holder takes only a description that is behind its own in neither.
 
-Descriptions merge: the most timesteps, and the highest stamp. A holder takes only a description that is behind its own in neither.
+*Tried first:* a stamp as one number, lifted by the clock. After two restores, a fast clock could rank one line of history above another that it had never seen.
 
 *Not chosen:* a numbered generation in every receipt. It changes a file format, and only tells apart two confirmed contents of one block, which takes an accepted loss. Both are kept already.
 
-## 2. A deletion covers the stamps that it knew
+## 2. A deletion covers the generations that it knew
 
-A deletion names the dataset's stamp at that moment, and a gateway signs it. One signed copy is proof. A dataset is deleted just if no description anywhere has a higher stamp.
+A deletion names the dataset's stamp at that moment, with its earlier generations whole, since those had ended. A gateway signs it, and one signed copy is proof. A dataset is deleted just if that covers every description.
 That is a merge by maximum, so the order in which holders answer cannot change the outcome.
 
 No decision about all holders destroys a voxel. Each holder's blocks are dropped only if the deletion covers *that holder's* description. If a deletion is repeated while the holders of a later upload are away,
 the dataset comes back with them, and `dlvr recover` says that it was kept. That warning is in the catalog, so any gateway gives it.
 
-Notes of earlier releases have no signature, and a new site voids those that do. Such a note counts if three holders have it, and the others, answering or not, lie in under three groups.
+Notes of earlier releases have no signature, and a new site voids those that do. A sound catalog signs them anew. Until then such a note counts if three holders have it, and the others, answering or not, lie in under three groups.
 
 *Not chosen:* deletions that cover everything up to the time at which they were made. They would also hold against an edit that the deleting catalog had forgotten, where now the dataset comes back.
 But a fast clock could then destroy confirmed voxels, and an undone deletion can be repeated.
-
-A deletion does cover an upload that the catalog had given up, if the dataset has been stamped since. Its user deleted it after that upload.
 
 ## 3. Whoever reads must meet whoever wrote
 
 | fact | confirmed once it is on | a recovery hears |
 |---|---|---|
 | a block | copies in three groups | after a loss, every holder; after a cold start, all but two groups |
-| a deletion, a revocation | most holders, leaving out part-time ones that are away | half of them, before any user is served |
-| a holder's joining | each gateway's disk, and each live holder | the same |
+| a deletion, a revocation | most holders, leaving out part-time ones that are away, and most steady ones | half of each, before any user is served |
+| a holder's joining | most older holders, or some in three groups. Until then it is a *newcomer*, and takes no uploads. | every holder that any listed one names |
+| the end of a drain | most holders that stay, in three groups | after a loss, all but two groups, before any upload |
+
+Three groups alone would be the cleaner rule for newcomers. But then a cluster of three could not replace a dead holder without a write-off.
 
 **What a holder lacks proves nothing if its folder has gaps:** it began empty, or a note was damaged, and no sound catalog has filled it in since. Such a holder counts as listed, but as no witness.
-Emptied, revoked and written-off holders together may not span three groups without `--accept-loss`. A note or a copy that gives a read error is tried again, and keeps the recovery going until it is read or its holder is written off.
+Emptied, revoked and written-off holders together may not span three groups without `--accept-loss`. The first two kinds count until repair has made their copies again. A note or a copy that gives a read error is tried again, and keeps the recovery going until it is read or its holder is written off.
 
 **The lack of a receipt proves nothing either.** A copy on no record is left out only if copies of it cannot have been in three groups, counting the groups that are unheard or have gaps. Otherwise it is recorded.
 
@@ -71,14 +71,28 @@ saved block that it had. Otherwise the catalog has gone back. On its disk a gate
 
 A cold start with no sign of a loss refuses no frame and no read.
 
+## The model test
+
+`recovery/model_test.cpp` draws histories of 40 steps on 3 to 10 holders: uploads, deletions, reloads, tokens, joins, drains, wipes, repair, back-ups, restores, old images, power cuts and write-offs.
+The verdicts, stamps, choice of blocks, quorums and marks are the real functions. The passes around them are modelled, as single steps, so it finds no race. No gateway remembers anything.
+
+20,000 seeds break no promise, and CI runs 5,000. Each of seven old rules, put back, breaks one within 20,000: a deletion that covers everything, or all earlier clock times; a write-off that lasts for ever;
+an emptied holder that is a witness, or is whole at once; and uploads to newcomers, or to drained holders.
+With one fixed mixture of steps, 3,000 seeds found only the first two. Each seed now draws its own mixture, and holders often swap places with those that are down.
+
+It leaves out the first three histories below. It expects a deletion to hold only if no holder was written off at the time, and no loss is accepted.
+
 ## Not built yet
 
+Each of the first four also takes the loss of every gateway's disk.
+
+- A holder that joins while there is no dataset is no newcomer. A back-up from before that can overlook it.
+- A newcomer that most older holders know, but in only two groups, is overlooked if the recovery ends without those.
+- Old images show no loss, so a new dataset can be saved on holders that were drained while they were off. To refuse that would stop all loading after a plain power cut of a large pool.
+  After a restore the same can happen to revoked ones, if only two groups noted that.
+- A revoked holder is let in until one that knows better is heard. Those that are up have no trace of the revocation, so only waiting for every holder could prevent it.
 - Old images of the members *and* of a gateway: until the first holder has answered, in some 0.1 s, that gateway answers from summaries of a dataset that was deleted.
-- Holders that joined while all older ones were off are overlooked if every gateway's disk is lost with the catalog. A newcomer would have to wait for an older holder, which refuses uploads that three healthy holders could take.
-- Stamps are ordered, where ancestry is meant. A deletion that named the generations that it knew would need no clock at all.
-- Repair records a copy without waiting for the holder's description, which follows within half a second.
 - Half of the holders are counted by the restored list, and a cold start may end on one group alone. So old images can still revive a token while all that noted its revocation are away.
+  A deleted dataset can be served likewise, if holders were written off to settle its deletion, or if all are part-time.
 - Two clusters with one authority, and folders that 0.4.0 wrote last, are not told apart.
-- An outvoted member can complete a majority of old images, so that no generation begins: see [recovering.md](recovering.md#what-is-left).
-- A gateway that finds a rollback serves nobody until it is restarted. Retirements of gateways are on no holder.
-- A seeded model test of the decisions in `verdict.h`, `deletion_verdict.h` and `found_blocks.h`, which do no I/O.
+- Old images that repeat an era: see [recovering.md](recovering.md#what-is-left).

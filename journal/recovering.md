@@ -82,7 +82,13 @@ That is two lost nodes, with which uploads must go on. So no rule that only asks
 |---|---|
 | An upload waits until a majority has *applied* its record, and a gateway's majority must agree on the number of writes | Built (`4766f0be`), and taken out. It adds three reads in a row to each upload, and leaves the snapshot. Its test of the second way still failed in 1 of 5 runs: an old image had joined, it seems on the outvoted member's word. Joining members would have to compare too. |
 | A new term after 8 s without a read begins the state, unless all members are heard | It covers all three. But a plain outage with a member down would take the operator whenever three groups have a holder away. Not built. |
-| A cold member raises its Raft term by a telltale step before it votes | Every voter then has the trace, and uploads pay nothing. It means writing etcd's private log. Not built, and the one to try next. |
+| A cold member raises its Raft term by a telltale step before it votes | Every voter then has the trace, and uploads pay nothing. It means adding one record to etcd's private log. **Chosen.** |
+
+Terms now fall into eras of 2³². A cold member moves to the era after that of its log's last entry, so members that start together choose the same one, and a late one forces no election.
+A gateway that meets an era which a majority has not marked marks it itself. That covers all three ways.
+
+One case stays: the images are from before a cold start that both lagging members took part in. They then repeat an era that is marked, and only the older guards hold.
+An era from the clock would close that, but members that start a moment apart would begin two recoveries.
 
 ## A wrong guess
 

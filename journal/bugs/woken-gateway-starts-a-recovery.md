@@ -8,4 +8,4 @@
 
 **Fix.** It loads the pages before it concludes that a holder has more.
 
-**Test.** None yet in the project.
+**Test.** `test_woken_gateway.py`.

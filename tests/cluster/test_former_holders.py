@@ -7,7 +7,7 @@ import pytest
 from catalog_records import records
 from harness import Cluster, Node, StartCluster, wait_for
 from node_protocol import field
-from test_forgetful_catalog import only_these_run, restore
+from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
 from test_recovery import await_recovery, write_off
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise
@@ -55,19 +55,24 @@ def test_it_counts_no_longer_once_they_are(start_cluster: StartCluster, how: str
     assert "recovering" not in write_off(cluster, away)
 
 
-def test_no_block_is_saved_on_drained_holders_that_start_first(start_cluster: StartCluster) -> None:
+NO_SIGN_OF_A_LOSS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a power cut")
+
+
+@pytest.mark.parametrize("loss", ["restored", pytest.param("old images", marks=NO_SIGN_OF_A_LOSS)])
+def test_no_block_is_saved_on_drained_holders_that_start_first(start_cluster: StartCluster, loss: str) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=7)
     drained, staying = cluster.holders[:4], cluster.holders[4:]
-    cluster.back_up(cluster.dir / "old.db")
+    cluster.back_up(cluster.dir / "old.db") if loss == "restored" else take_images(cluster)
     only_these_run(cluster, staying)
     for options in ["--no-wait"], []:
         for holder in drained:
             cluster.run("drain", *options, holder.id)
     cluster.gateways[0].wipe()
-    restore(cluster, drained)
+    (restore if loss == "restored" else put_images_back)(cluster, drained)
     cluster.run("recover", check=False)
     noise = Noise(cluster, side=1)
-    assert noise.put(0) == 503
+    if noise.put(0) != 503:
+        pytest.fail("the drained holders took the block")
     only_these_run(cluster, cluster.holders)
     await_recovery(cluster)
     noise.put_all().assert_reads_back()
