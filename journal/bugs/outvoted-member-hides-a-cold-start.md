@@ -10,4 +10,4 @@
 
 **Cost.** After an election, a gateway makes three more reads.
 
-**Test.** `test_outvoted_members.py`. Its elections are a race, so not every run reaches the faulty state.
+**Test.** `test_outvoted_members.py`. Its elections are a race, so not every run reaches the faulty state. One run without the fix passed.

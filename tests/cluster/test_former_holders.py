@@ -19,6 +19,8 @@ def lose(cluster: Cluster, holder: Node, how: str) -> None:
     holder.wipe()
     holder.restart() if how == "emptied" else cluster.run("keys revoke", holder.id)
     cluster.wait_until_serving()
+    if how == "emptied":
+        wait_for(lambda: not field((holder.dir / "cluster").read_bytes()[NOTE_HEAD_BYTES:], 2), "its gaps to close")
 
 
 @pytest.mark.parametrize("how", ["emptied", "revoked"])

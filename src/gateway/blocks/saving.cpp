@@ -4,6 +4,7 @@
 
 #include "common/net/parallel.h"
 #include "gateway/blocks/bulk_threads.h"
+#include "gateway/blocks/outcomes.h"
 #include "gateway/blocks/recording.h"
 #include "gateway/blocks/replica_writer.h"
 #include "image/packing/block_packer.h"
@@ -132,12 +133,7 @@ Async<> record_jointly(Context& context, const UploadTarget& target, std::vector
 
 // Records them in rising order, as many at a time as fit one transaction. Of two uploads of the same blocks, the one
 // that loses the first block in which they differ has then saved only what the other has too.
-Async<> save_in_order(Context& context, const UploadTarget& target, std::vector<Pending> blocks) {
-  std::shared_ptr<const void> turn;
-  if (const auto& take_turn = target.permit.terms().turn_with_holders) turn = co_await take_turn();
-  target.require_standing(context.catalog.directory());
-  co_await spread(target, blocks);
-  turn.reset();
+Async<> record_in_order(Context& context, const UploadTarget& target, std::vector<Pending> blocks) {
   std::map<uint32_t, std::vector<Pending>> pages;
   for (Pending& block : blocks) pages[block.change.block / kPageBlocks].push_back(std::move(block));
   for (auto page = pages.begin(); page != pages.end();) {
@@ -146,6 +142,27 @@ Async<> save_in_order(Context& context, const UploadTarget& target, std::vector<
       std::ranges::move(page->second, std::back_inserter(step));
     co_await record_jointly(context, target, std::move(step));
   }
+}
+
+// After a definite refusal it marks the copies that are left over, or a recovery would save them.
+Async<> save_in_order(Context& context, const UploadTarget& target, std::vector<Pending> blocks) {
+  std::shared_ptr<const void> turn;
+  if (const auto& take_turn = target.permit.terms().turn_with_holders) turn = co_await take_turn();
+  target.require_standing(context.catalog.directory());
+  std::vector<BlockChange> changes = co_await spread(target, blocks);
+  turn.reset();
+  std::exception_ptr refusal;
+  try {
+    co_await record_in_order(context, target, std::move(blocks));
+    co_return;
+  } catch (const Fault& fault) {
+    if (fault.kind == FaultKind::unavailable) throw;
+    refusal = std::current_exception();
+  }
+  const BlockTable now = context.catalog.replica().block_table(*target.dataset, target.timestep);
+  std::erase_if(changes, [&](const BlockChange& change) { return is_saved(now.replicas()[change.block]); });
+  co_await mark_superseded(context, target.key(), std::move(changes));
+  std::rethrow_exception(refusal);
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace dlvr {
 
 FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> copies,
-                          const std::set<BlockKey>& superseded) {
+                          const std::set<BlockKey>& superseded, const std::set<BlockKey>& refused) {
   std::erase_if(copies, [&](const FoundCopy& copy) {
     return copy.block >= on_record.replicas().size() || is_saved(on_record.replicas()[copy.block]);
   });
@@ -25,6 +25,10 @@ FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> co
     if (std::ranges::any_of(contents, &FoundBlock::has_receipt)) {
       std::erase_if(contents, [](const FoundBlock& content) { return !content.has_receipt; });
     }
+    const auto is_refused = [&](const FoundBlock& content) {
+      return !content.has_receipt && refused.contains({on_record.key(), block, content.fingerprint});
+    };
+    if (std::erase_if(contents, is_refused) > 0 && contents.empty()) continue;
     if (contents.size() == 1) {
       found.clear.push_back(std::move(contents[0]));
     } else {

@@ -29,6 +29,13 @@ TEST(FoundBlocks, TheLoserOfARaceNeverComesBackAndNumbersDecideNothing) {
   EXPECT_THAT(found.disputed, ElementsAre(1, 2));
 }
 
+TEST(FoundBlocks, WhatWasRefusedComesBackOnlyIfItWasSavedSince) {
+  const FoundBlocks found =
+      choose_blocks(three_blocks(), {{0, 10, 0}, {1, 20, 0}, {1, 20, 1, true}}, {}, {{kKey, 0, 10}, {kKey, 1, 20}});
+  EXPECT_THAT(found.clear, ElementsAre(FoundBlock{1, 20, {0, 1}, true}));
+  EXPECT_THAT(found.disputed, ElementsAre());
+}
+
 TEST(FoundBlocks, OneReceiptBeatsAnyNumberOfCopiesButNotAnotherReceipt) {
   const FoundBlocks found = choose_blocks(three_blocks(),
                                           {{0, 10, 0},

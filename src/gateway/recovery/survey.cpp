@@ -25,7 +25,10 @@ Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   const wire::Inventory inventory = co_await roster.take_inventory(holder, totals_only);
   const auto noted = co_await roster.call<wire::NotedDatasets>(holder, no_notes, Lane::control, kCallTimeout);
   const auto marked = co_await roster.call<wire::CopiesSetAside>(holder, no_marks, Lane::control, kCallTimeout);
-  for (const BlockKey& key : from_wire(marked.message.superseded())) survey.superseded.insert(key);
+  std::set<BlockKey> refused;
+  for (const BlockKey& key : from_wire(marked.message.refused())) refused.insert(key);
+  for (const BlockKey& key : from_wire(marked.message.superseded()))
+    (refused.contains(key) ? survey.refused : survey.superseded).insert(key);
   const NotedDatasets notes = NotedDatasets::of(noted.message);
   for (const auto& [dataset, stamp] : notes.deleted) survey.datasets[dataset].deleted[holder] = stamp;
   for (const auto& [dataset, note] : notes.described)

@@ -70,6 +70,7 @@ wire::CopiesSetAside SetAsideMarks::list(Date now) const {
   wire::CopiesSetAside answer;
   for (const auto& [key, mark] : marks_) {
     add_key(mark.superseded ? *answer.mutable_superseded() : *answer.mutable_unsaved(), key);
+    if (mark.refused) add_key(*answer.mutable_refused(), key);
     answer.set_overdue(answer.overdue() + is_overdue(mark, now));
   }
   return answer;
