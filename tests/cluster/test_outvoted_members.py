@@ -47,7 +47,7 @@ def test_a_member_whose_term_old_images_repeat_hides_no_loss(start_cluster: Star
         return has_given_up or http_call(gateway.status_url, "GET", "/healthz").status == 200
 
     wait_for(serves_or_has_given_up, "the gateway")
-    metrics = gateway.metrics()
+    metrics = wait_for(gateway.metrics, "the gateway, which may restart itself")
     assert metrics["dlvr_holders_ready"] == 0 or metrics["dlvr_recovering"], "it has believed the unmarked catalog"
     assert not is_saved(other.put(0))
 

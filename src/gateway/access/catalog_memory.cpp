@@ -49,6 +49,14 @@ void note_holders(const Directory& directory, record::SeenRevision& seen) {
   }
 }
 
+// Before it has begun, a gateway has nothing to note of a catalog that goes back, but it too must read it afresh.
+Async<> restart_if_gone_back_early(Context& context) {
+  while (!context.has_reminded_catalog) {
+    if (context.catalog.etcd().was_restored()) co_return context.node.restart();
+    co_await sleep_for(kTurn);
+  }
+}
+
 }  // namespace
 
 CatalogMemory::CatalogMemory(Context& context)
@@ -59,6 +67,7 @@ CatalogMemory::CatalogMemory(Context& context)
   context.catalog.on_edition([this] {
     if (first_revision_ == 0) first_revision_ = context_.catalog.replica().revision();
   });
+  spawn(context.node.loop(), restart_if_gone_back_early(context));
 }
 
 bool CatalogMemory::has_gone_back(ClusterId catalog) const {
