@@ -100,6 +100,10 @@ The guess that many tests race a restarted gateway was not borne out. The one fa
 |---|---|---|
 | A part-time holder is not waited for for ever | The restart that declares it took 1.7 s. Until then it is a steady holder, with a grace period of 1 s, so its copies had gone before the test began. | The gateway is down during that restart. |
 
+Later, the pauses did show that four uploads through a distant catalog came close to their deadline: that test failed 1 of 4 runs, and 19 of 20 with up to 16 workers on the six cores.
+Since a commit that meets a fence [costs fewer round trips](bugs/fences-starve-queued-uploads.md) and the deadline is 60 s, it has passed 26 of 26, with up to nine workers and 16 of them with pauses.
+That overload also failed four runs of timed tests of the viewer, three of them while waiting for the first frame. The same tests then passed 16 of 16.
+
 Holders draw only on idle cores, so the untimed tests now have a worker for every two cores.
 
 ## Tests that had been loosened
