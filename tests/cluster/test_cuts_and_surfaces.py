@@ -110,13 +110,18 @@ def test_blocks_that_cannot_show_are_not_listed(client):
     assert listed(surfaces=99) == set()
 
 
+def view_of(frame):
+    """A client takes what it spends on measuring its link off the limit."""
+    return frame.request | {"limit_ms": round(frame.request["limit_ms"], -4)}
+
+
 @pytest.mark.parametrize("figure", FIGURES)
 def test_previews_and_finals_equal_the_reference_and_can_be_drawn_again(cluster, client, figure):
-    frames = list(client.progressive("nova", width=201, height=150, limit_ms=500_000, **FIGURES[figure]))
+    frames = list(client.progressive("nova", width=201, height=150, limit_ms=20_000, **FIGURES[figure]))
     for frame in frames:
         assert frame.image.std() > 5
         assert violations(cluster, frame.png) == []
-    assert client.render(frames[-1]).request == client.render(frames[-1].request).request == frames[-1].request
+    assert view_of(client.render(frames[-1])) == view_of(client.render(frames[-1].request)) == view_of(frames[-1])
 
 
 @pytest.mark.parametrize("figure", FIGURES)
@@ -167,14 +172,14 @@ def test_verify_checks_alpha(cluster, client):
 
 
 def test_the_command_asks_for_the_same(cluster, client, tmp_path):
-    options = "--dataset", "nova", "--width", 90, "--limit-ms", 500_000, "-o", tmp_path / "frame.png"
+    options = "--dataset", "nova", "--width", 90, "--limit-ms", 20_000, "-o", tmp_path / "frame.png"
     solid = "--surfaces", 0.02, "--fill", "above", "--cut-octant", "--transparent"
     planes = "--cut-plane", "32,32,40,0.3,-1,1", "--cut-plane", "9,0,0,-1,0,0"
     box = "--cut-min", "24,20.5,25", "--cut-max", "40,44,37"
     for figure, more in ("solid", solid), ("planes and a box", planes + box):
         cluster.run("render", *options, *more)
-        wanted = client.render("nova", width=90, limit_ms=500_000, **FIGURES[figure])
-        assert dlvr.Frame.load(tmp_path / "frame.png").request == wanted.request
+        wanted = client.render("nova", width=90, limit_ms=20_000, **FIGURES[figure])
+        assert view_of(dlvr.Frame.load(tmp_path / "frame.png")) == view_of(wanted)
 
 
 def test_an_orbit_keeps_the_octant_that_faced_its_first_camera(client):

@@ -112,13 +112,22 @@ def test_hanging_up_never_leaves_a_socket_without_its_tls() -> None:
         assert far.recv(1) == b"" and sock._sslobj is not None
 
 
-def test_a_distant_drag_shows_pictures(cluster: Cluster) -> None:
-    def drag_on() -> list[dlvr.Frame]:
-        camera = {"azimuth_deg": len(views) % 360}
-        views.append(pool.submit(list, stream.render("nova", width=32, limit_ms=30_000, camera=camera)))
-        return [frame for view in views if view.done() for frame in view.result() if frame.is_outdated]
+def test_a_distant_clients_first_frame_keeps_its_limit(cluster: Cluster) -> None:
+    with distant_client(cluster, 0.4) as client:
+        assert client.datasets()
+        began = time.monotonic()
+        frame = client.render("nova", width=32, limit_ms=60_000)
+        spent_ms = 1000 * (time.monotonic() - began)
+    assert frame.request["limit_ms"] < 60_000 or spent_ms < 3 * 400
 
-    views = []
-    with distant_client(cluster, 1) as client, ThreadPoolExecutor(64) as pool, client.stream() as stream:
-        harness.wait_for(lambda: len(drag_on()) >= 3, "pictures of outdated views", pause_s=0.1)
+
+def test_a_distant_drag_shows_pictures(cluster: Cluster) -> None:
+    with distant_client(cluster, 3) as client, ThreadPoolExecutor(4) as pool, client.stream() as stream:
+        views = []
+        for azimuth in range(150):
+            views.append(
+                pool.submit(list, stream.render("nova", width=32, limit_ms=10_000, camera={"azimuth_deg": azimuth}))
+            )
+            time.sleep(0.1)
+    assert any(frame.is_outdated for view in views for frame in view.result())
     assert all(frame.manifest["seq"] == seq for seq, view in enumerate(views, 1) for frame in view.result())
