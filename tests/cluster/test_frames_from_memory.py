@@ -18,7 +18,7 @@ def test_a_frame_from_remembered_places_blames_no_healthy_holder(start_cluster: 
         for name in "density", "pressure", "heat":
             cluster.run("synth", "--dataset", name, "--shape", 96, "--block", 16, "--wait", 0)
         fog = {"scale": "linear", "unit_length": 96, "points": [[0, 1, 1, 1, 0.5]]}
-        plain = {"dataset": "pressure", "timestep": 0, "transfer": fog, "limit_ms": 20_000}
+        plain = {"dataset": "pressure", "timestep": 0, "transfer": fog, "limit_ms": 10_000}
         coloured = plain | {"dataset": "heat", "colour_by": {"dataset": "pressure"}}
         wait_for(
             lambda: cluster.call("POST", "/v1/frames", coloured | {"width": 64}, gateway=CUT).status == 200, "a frame"
@@ -32,7 +32,9 @@ def test_a_frame_from_remembered_places_blames_no_healthy_holder(start_cluster: 
             answer = cluster.call("POST", "/v1/frames", request | {"width": 96}, gateway=CUT)
             if answer.status == 503:
                 return answer.json()["reason"]
-            assert -1 not in manifest_of(answer.body)["blocks"]["level"]
+            manifest = manifest_of(answer.body)
+            assert -1 not in manifest["blocks"]["level"]
+            assert all(event["kind"] != "failure" for event in manifest["events"])
             return "whole"
 
         wait_for(lambda: outcome(plain) == "from_memory", "a refusal that names the cause")

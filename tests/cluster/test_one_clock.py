@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import time
 
+import pytest
+
 from harness import StartCluster
 from member_proxy import proxies_for
 
 
+@pytest.mark.timed
 def test_a_frame_waits_for_word_of_its_token_only_until_its_limit(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:

@@ -148,8 +148,7 @@ def test_a_frame_is_refused_at_once_though_a_minority_of_the_catalog_answers(
 def test_a_frame_is_refused_at_once_if_the_catalog_stalls_amid_its_summaries(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    cluster = start_cluster(*KEEP_NO_SUMMARIES, holders=3)
-    noise, ended = Noise(cluster, side=1).put_all(), threading.Event()
+    ended = threading.Event()
 
     def begin_and_stall(self: Relay, status: int, body: bytes) -> None:
         blanks = b" " * 16384
@@ -161,10 +160,13 @@ def test_a_frame_is_refused_at_once_if_the_catalog_stalls_amid_its_summaries(
             time.sleep(0.01)
         ended.wait(60)
 
-    with proxies_for(cluster, cluster.gateways[0], cluster.catalog), contextlib.ExitStack() as stack:
-        stack.callback(ended.set)
-        monkeypatch.setattr(Relay, "answer", begin_and_stall)
-        for _ in range(20):  # On a busy machine the catalog can seem silent, and that refusal is in time.
+    for _ in range(10):  # On a busy machine the catalog can seem silent, and that refusal is in time.
+        cluster = start_cluster(*KEEP_NO_SUMMARIES, holders=3)
+        noise = Noise(cluster, side=1).put_all()
+        with proxies_for(cluster, cluster.gateways[0], cluster.catalog), contextlib.ExitStack() as stack:
+            ended.clear()
+            stack.callback(ended.set)
+            stack.enter_context(monkeypatch.context()).setattr(Relay, "answer", begin_and_stall)
             began = time.monotonic()
             assert cluster.call("POST", "/v1/frames", noise.request() | {"limit_ms": 2000}).status == 503
             assert time.monotonic() - began < 0.2
