@@ -13,6 +13,8 @@ from test_unread_answers import narrow_socket, token_for
 
 def test_unread_lists_of_long_series_are_bounded(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
+    cluster.gateways[0].restart({"MALLOC_ARENA_MAX": "1"})  # Or the peak would add up several threads' heaps.
+    cluster.wait_until_serving()
     series = {"shape": [16] * 3, "block": 16, "timesteps": 100_000, "times": list(range(100_000))}
     for number in range(16):
         wait_for(lambda n=number: cluster.call("PUT", f"/v1/datasets/d{n}", series).status == 200, "a long series")
@@ -32,5 +34,4 @@ def test_unread_lists_of_long_series_are_bounded(start_cluster: StartCluster) ->
         cluster.gateways[0].resume()
         for reader in readers:
             reader.sock.recv(1)
-        # Her 512 MiB pass through the heaps of two threads. The copies alone would be 1,465.
-        assert peak_mb() - before < 1400
+        assert peak_mb() - before < 1024
