@@ -94,3 +94,15 @@ def test_a_deletion_spares_the_uploads_of_a_generation_that_it_never_knew(start_
     only_these_run(cluster, cluster.holders)
     assert "so it is kept" in cluster.run("recover", check=False).stdout
     volume.assert_reads_back([0])
+
+
+def test_a_deletion_is_signed_anew_once_any_gateway_is_revoked(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    Noise(cluster, side=1).put_all()
+    cluster.run("dataset delete", "noise")
+    (note,), gateway = cluster.holders[0].dir.glob("*.dataset"), cluster.gateways[0]
+    signed = wait_for(lambda: b"noise" not in (text := note.read_bytes()) and text, "the note")
+    lines = [line for line in gateway.config_file.read_text().splitlines() if not line.startswith("revoked")]
+    gateway.config_file.write_text("\n".join(["revoked = ['stolen']", *lines]))
+    gateway.restart()
+    wait_for(lambda: note.read_bytes() != signed, "a new signature")

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import pytest
 
-from catalog_records import records
+from catalog_records import lose_catalog, put, records
 from harness import Cluster, Node, StartCluster, wait_for
 from node_protocol import field
 from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
@@ -12,7 +12,8 @@ from test_recovery import await_recovery, write_off
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise
 
-NOTE_HEAD_BYTES = 16
+NOTE_HEAD_BYTES, CHECKSUM_BYTES = 16, 13
+REPLACED = b"\xf8\x01\x01"  # Field 31 of a holder's record.
 
 
 def lose(cluster: Cluster, holder: Node, how: str) -> None:
@@ -55,6 +56,37 @@ def test_it_counts_no_longer_once_they_are(start_cluster: StartCluster, how: str
     cluster.back_up(cluster.dir / "old.db")
     restore(cluster, [holder for holder in cluster.holders if holder.running and holder not in away])
     assert "recovering" not in write_off(cluster, away)
+
+
+def test_revoked_holders_count_though_an_empty_catalog_lacks_their_groups(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=9)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    away, *revoked = homes = saved.put_all().holders(0)
+    only_these_run(cluster, [holder for holder in cluster.holders if holder not in homes])
+    for holder in revoked:
+        cluster.run("keys revoke", holder.id)
+    lose_catalog(cluster)
+    wait_for(lambda: len(cluster.revoked()) == 2, "the revocations")
+    assert "--accept-loss" in write_off(cluster, [away])
+    assert other.put(0) == 503
+
+
+def test_holders_that_an_earlier_release_replaced_prolong_no_cold_start(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=9)
+    noise, member = Noise(cluster, side=1), cluster.catalog[0]
+    keys = [f"dlvr/1/live/directory/holder/{holder.id}" for holder in cluster.holders[:2]]
+    for holder in cluster.holders[:2]:
+        holder.kill()
+        cluster.run("keys revoke", holder.id)
+    wait_for(lambda: all(field(records(member, key)[key], 31) for key in keys), "them to be replaced")
+    cluster.gateways[0].kill()
+    for key in keys:
+        put(member, key, records(member, key)[key][:-CHECKSUM_BYTES].replace(REPLACED, b""))
+    for node in *cluster.catalog, cluster.holders[2]:
+        node.kill()
+    for node in *cluster.catalog, cluster.gateways[0]:
+        node.restart()
+    wait_for(lambda: noise.put(0) == 200, "an upload")
 
 
 NO_SIGN_OF_A_LOSS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a power cut")

@@ -25,6 +25,13 @@ constexpr size_t kMaxControlBytes = 16 << 10;
 
 uint64_t checksum_of(const std::string& text) { return checksum(std::as_bytes(std::span(text))); }
 
+// A signature holds only under its authority, and while its gateway is not revoked. So it is renewed if either changes.
+uint64_t trust_checksum(Node& node) {
+  uint64_t sum = authority_checksum(node);
+  for (const std::string& name : node.config().revoked) sum += checksum_of(name);
+  return sum;
+}
+
 template <class Value>
 Value value_or_zero(const google::protobuf::Map<uint64_t, Value>& values, DatasetId dataset) {
   return values.contains(dataset) ? values.at(dataset) : Value();
@@ -82,7 +89,7 @@ NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::functi
       catalog_(catalog),
       roster_(roster),
       is_sound_(std::move(is_sound)),
-      authority_(authority_checksum(node)) {
+      authority_(trust_checksum(node)) {
   node.fleet().on_connect([this](const FleetMember& member) {
     noted_.erase(member.id);
     filling_in_.insert(member.id);

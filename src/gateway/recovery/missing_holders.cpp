@@ -168,7 +168,9 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
     const Roster::Member* member = context.roster.find(holder.id());
     const bool is_short =
         holder.revoked() ? !is_replaced(holder) : std::ranges::count(state.refilling(), holder.id()) > 0;
-    if (member && is_short && !holder.newcomer()) short_groups.insert(member->group);
+    if (!member || !is_short || holder.newcomer()) continue;
+    // A revocation that has outlived its holder's record names no group, so that may be any.
+    short_groups.insert(holder.group().empty() ? -1 - static_cast<int>(holder.id()) : member->group);
   }
   std::vector<HolderStanding> holders;
   for (const auto& [id, member] : context.roster.members()) {

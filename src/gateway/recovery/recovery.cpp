@@ -136,7 +136,11 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
     throw still_recovering("datasets from before that take no uploads", remark());
   if (directory.is_lost && !verdict().knows_leavers) {
     co_await await_listing(deadline);
-    if (!verdict().knows_leavers) throw still_recovering("the holders that are up may have been drained", remark());
+    if (!verdict().knows_leavers) {
+      throw still_recovering("the holders that are up may have been drained",
+                             "holders of three groups have yet to be heard. Start those of one, or write them off with "
+                             "`dlvr recover --write-off NAMES --accept-loss`");
+    }
   }
   const std::function plan = [&](const Directory& now, Txn& txn) {
     const DatasetPtr latest = now.find(dataset->id);

@@ -19,13 +19,19 @@ Async<> note_replaced_holders(Context& context) {
     if (is_missed(holder)) missed.insert(holder.id());
   }
   if (missed.empty()) co_return;
+  // Whatever a cold start may have forgotten is newer than a revocation that it kept, so none of it is on that holder.
+  const std::vector<KeyRange> holders = {KeyRange::under(keys::kHolders)};
+  const Snapshot snapshot = co_await context.catalog.etcd().read(holders);
+  std::map<std::string, Revision> changed;
+  for (const KeyValue& record : snapshot.ranges.at(0)) changed[record.key] = record.revision;
   const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
   const auto count = [&] { return count_holdings(block_tables); };
   auto holdings = co_await run_on(context.workers, count);
   const std::function plan = [&](const Directory& directory, Txn& txn) {
-    if (directory.recovering || directory.generation != generation) return;
+    if (directory.is_lost || directory.generation != generation) return;
     for (auto [name, holder] : directory.holders) {
       if (!is_missed(holder) || !missed.contains(holder.id()) || holdings[holder.id()].copies > 0) continue;
+      if (directory.recovering && changed[keys::kHolders + name] >= directory.recovering->since()) continue;
       holder.set_replaced(true);
       if (txn.puts.size() < kMaxTxnOperations / 2)
         txn.puts.push_back({keys::kHolders + name, holder.SerializeAsString()});
@@ -39,7 +45,7 @@ Async<> note_replaced_holders(Context& context) {
 Async<> keep_noting_replaced_holders(Context& context) {
   while (true) {
     co_await sleep_for(kTurn);
-    const bool is_sound = context.has_reminded_catalog && !context.catalog.directory().recovering;
+    const bool is_sound = context.has_reminded_catalog && !context.catalog.directory().is_lost;
     if (!context.directs() || !is_sound || !context.catalog.replica().unloaded().empty()) continue;
     try {
       co_await note_replaced_holders(context);
