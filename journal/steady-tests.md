@@ -125,4 +125,4 @@ A model compared these commits with today's tests.
 That complaint names the running gateway as one "that cannot be reached", since it means the session from before its disk was wiped.
 
 Most fault tests now share frames, as the product does. `afresh` changes the background by 10⁻¹², so the picture and the work stay the same, but no recent frame can stand in.
-`Noise.draws_whole` asks for both the usual view and a fresh one. `no_sharing` remains where a test repeats a view to make load or to time a link, and in `test_slow_catalog.py` and `test_failover_at_peak.py`.
+`Noise.draws_whole` asks for both the usual view and a fresh one. `no_sharing` remains where a test repeats a view to make load or to time a link, and in `test_checking.py`, `test_slow_catalog.py` and `test_failover_at_peak.py`.

@@ -18,7 +18,7 @@ from uploads import move_copies_off
 
 TRAFFIC = ("--dataset", "nova", "--users", 8, "--rate", 2, "--seconds", 8, "--size", 128, "--drags", 0.2, "--json")
 
-pytestmark = pytest.mark.timed
+pytestmark = [pytest.mark.no_sharing, pytest.mark.timed]
 
 
 def load(cluster: Cluster) -> Cluster:

@@ -129,6 +129,19 @@ def test_a_part_time_holder_is_not_waited_for_for_ever(start_cluster: StartClust
     noise.wait_until_whole()
 
 
+def test_a_running_gateway_acts_on_an_owners_word(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", *EQUAL_SPEEDS)
+    noise = Noise(cluster).put_all()
+    leavers = noise.holders(0)
+    declare(cluster, leavers)
+    wait_for(lambda: all(set(noise.holders(block)) - set(leavers) for block in noise.blocks), "steady copies")
+    later = Noise(cluster, name="later").put_all()
+    assert all(set(later.holders(block)) != set(leavers) for block in later.blocks)
+    leave(cluster, leavers)
+    noise.assert_reads_back()
+    later.assert_reads_back()
+
+
 def test_a_short_return_starts_the_grace_period_again(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=6")
     holder = Noise(cluster).put_all().holders(0)[0]
