@@ -15,8 +15,8 @@ from uploads import Noise, is_saved
 FENCE = "dlvr/1/live/directory/fence"
 
 
-@pytest.mark.timed  # An upload has 60 s, and starved proxies multiply the delay.
-@pytest.mark.parametrize(("writers", "delay_s"), [(1, 0.3), (4, 1.2)])
+# An upload has 60 s, and starved proxies multiply the delay.
+@pytest.mark.parametrize(("writers", "delay_s"), [(1, 0.3), pytest.param(4, 1.2, marks=pytest.mark.timed)])
 def test_uploads_get_between_the_fences_of_frequent_audits(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, writers: int, delay_s: float
 ) -> None:

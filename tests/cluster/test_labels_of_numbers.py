@@ -46,7 +46,7 @@ def test_the_viewer_has_no_bar_for_a_surface_of_its_own_colour(browser, cluster,
     wait_for(page["colour-bar"].is_displayed, "the volume's bar")
     page.driver.get(f'{cluster.gateways[0].url}/#limit_ms=30000&dataset=rho&surfaces=[{{"value":1,"colour":[1,0,0]}}]')
     wait_for(lambda: page["surface-values"].get_attribute("value") == "1", "the surface")
-    page.wait_for_state("final")
+    wait_for(lambda: [each["value"] for each in page.wait_for_frame().get("surfaces", [])] == [1], "its frame")
     assert not page["colour-bar"].is_displayed()
 
 
