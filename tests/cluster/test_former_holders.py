@@ -5,7 +5,7 @@ from __future__ import annotations
 import pytest
 
 from catalog_records import lose_catalog, put, records
-from harness import Cluster, Node, StartCluster, wait_for
+from harness import Cluster, Node, StartCluster, etcdctl, wait_for
 from node_protocol import field
 from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
 from test_recovery import await_recovery, write_off
@@ -80,6 +80,7 @@ def test_holders_that_an_earlier_release_replaced_prolong_no_cold_start(start_cl
         cluster.run("keys revoke", holder.id)
     wait_for(lambda: all(field(records(member, key)[key], 31) for key in keys), "them to be replaced")
     cluster.gateways[0].kill()
+    assert etcdctl(member, "del", "dlvr/1/live/directory/recall/format").returncode == 0
     for key in keys:
         put(member, key, records(member, key)[key][:-CHECKSUM_BYTES].replace(REPLACED, b""))
     for node in *cluster.catalog, cluster.holders[2]:
@@ -87,6 +88,27 @@ def test_holders_that_an_earlier_release_replaced_prolong_no_cold_start(start_cl
     for node in *cluster.catalog, cluster.gateways[0]:
         node.restart()
     wait_for(lambda: noise.put(0) == 200, "an upload")
+
+
+def test_holders_revoked_in_a_recovery_still_count_after_a_restart(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=9)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    take_images(cluster)
+    away, *revoked = homes = saved.put_all().holders(0)
+    rest = [holder for holder in cluster.holders if holder not in homes]
+    cluster.gateways[0].wipe()
+    put_images_back(cluster, rest)
+    for holder in revoked:
+        cluster.run("keys revoke", holder.id)
+    for step in Node.kill, Node.restart:
+        for node in cluster.catalog + cluster.gateways:
+            step(node)
+    cluster.wait_until_serving()
+    with pytest.raises(AssertionError, match="gave up"):
+        wait_for(lambda: other.put(0) == 200, "other bytes", timeout_s=15)
+    away.restart()
+    await_recovery(cluster)
+    saved.assert_reads_back()
 
 
 NO_SIGN_OF_A_LOSS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a power cut")

@@ -130,6 +130,7 @@ void Directory::apply(const KeyValue& change) {
   const Revision revision = change.deleted ? 0 : change.revision;
   if (change.key == keys::kFormat) {
     if (!change.deleted && change.value != keys::kOwnFormat) throw damaged_record("format " + change.value);
+    changed[change.key] = revision;
     return;
   }
   if (change.key == keys::kEdition) {

@@ -19,7 +19,7 @@ Async<> note_replaced_holders(Context& context) {
     if (is_missed(holder)) missed.insert(holder.id());
   }
   if (missed.empty()) co_return;
-  // Whatever a cold start may have forgotten is newer than a revocation that it kept, so none of it is on that holder.
+  // A recovery may yet find blocks on a holder. Not so if an earlier release, which noted none of this, revoked it.
   const std::vector<KeyRange> holders = {KeyRange::under(keys::kHolders)};
   const Snapshot snapshot = co_await context.catalog.etcd().read(holders);
   std::map<std::string, Revision> changed;
@@ -29,9 +29,10 @@ Async<> note_replaced_holders(Context& context) {
   auto holdings = co_await run_on(context.workers, count);
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     if (directory.is_lost || directory.generation != generation) return;
+    const Revision upgraded = directory.changed.contains(keys::kFormat) ? directory.changed.at(keys::kFormat) : 0;
     for (auto [name, holder] : directory.holders) {
       if (!is_missed(holder) || !missed.contains(holder.id()) || holdings[holder.id()].copies > 0) continue;
-      if (directory.recovering && changed[keys::kHolders + name] >= directory.recovering->since()) continue;
+      if (directory.recovering && changed[keys::kHolders + name] >= upgraded) continue;
       holder.set_replaced(true);
       if (txn.puts.size() < kMaxTxnOperations / 2)
         txn.puts.push_back({keys::kHolders + name, holder.SerializeAsString()});
