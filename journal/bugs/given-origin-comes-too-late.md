@@ -6,6 +6,6 @@
 
 **Cause.** The volume looked for its place before it was told the origin.
 
-**Fix.** It is told at once, as it is the spacing.
+**Fix.** It looks for none if one is given. Handing on the origin itself, the first fix, refused quantities, whose units come later.
 
 **Test.** `test_bounds_place_the_cells_of_an_array_of_xarray`.

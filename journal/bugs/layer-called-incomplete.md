@@ -6,7 +6,7 @@
 
 **Cause.** The new test for a rank's share of zeros looked only at the width of one run, and many widths are some division's share.
 
-**Fix.** A run is no share if the line has zeros at both ends, or if the field fades into it at the volume's face.
+**Fix.** A run is no share if the line has zeros at both ends, or if the field fades into it, going by its whole face. At first single rows decided, and a model testing that showed that some row of a velocity always fades.
 
 **Cost.** A missing outer rank passes if the field happens to fade just there, or if the opposite one is missing too. A sharp floor of a share's width still needs `--sparse`.
 

@@ -20,7 +20,8 @@ _ROUNDING_NOISE = 1e-13
 
 _UNSIGNED_OR_MARKS = (
     "it holds negative integers, and a valid range that only unsigned ones reach. If they stand for large values, give "
-    "--fill nan. If they mean no data, name them, as in --fill=-9999. In Python, that is fill_values=."
+    "--fill nan. If they mean no data, name them, as in --fill=-32767, which is NetCDF's own. "
+    "In Python, that is fill_values=."
 )
 
 

@@ -40,7 +40,9 @@ def _bare(stated: Json, volumes: Sequence[Volume]) -> Json:
 
 def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Volume]:
     """In the order of their own times, if they all have one. What is `stated` holds for each."""
-    place = {key: stated[key] for key in ("origin", "spacing") if stated.get(key) is not None}
+    place = {"spacing": stated["spacing"]} if stated.get("spacing") is not None else {}
+    if stated.get("origin") is not None:
+        place["origin"] = 0, 0, 0  # So that none is looked for. The true one follows, with its units.
     volumes = [(it if isinstance(it, Volume) else Volume(it, **place)).restated(stated) for it in timesteps]
     times = [volume.time for volume in volumes if volume.time is not None]
     units = {respelled(volume.time_units): volume.time_units for volume in volumes}.values()

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import xarray
 import yt
+from astropy import units
 from astropy.io import fits
 from test_readers import needs_newer_libraries, read_with_newer_libraries
 from test_volume import RAMP, whole
@@ -170,6 +171,7 @@ def test_bounds_place_the_cells_of_an_array_of_xarray():
         Volume(loaded)
     assert Volume(loaded, origin=(0, 0, 0)).spacing == [1, 1, 2]
     assert as_volumes([loaded], {"origin": (0, 0, 5)})[0].origin[2] == 5
+    assert as_volumes([RAMP], {"origin": [1, 2, 3] * units.kpc, "length_units": "kpc"})[0].origin[2] == 3
 
 
 def test_the_least_value_of_a_smooth_tile_is_no_blank():

@@ -108,6 +108,13 @@ def test_a_box_that_one_rank_never_wrote_is_refused_without_a_hole(routes, box):
     routes.native("--sparse", "a.npy").check(values)
 
 
+def test_so_is_one_in_a_field_that_changes_sign(routes):
+    values = DENSE - 1.5
+    values[24:, :24, :24] = 0
+    for result in loads(routes, values, range(48)):
+        result.check_refused("incomplete")
+
+
 def test_a_field_around_an_obstacle_loads(routes):
     values = DENSE.copy()
     values[:12, 18:30, 18:30] = 0

@@ -98,21 +98,15 @@ def breaks_off(array: Sliceable, box: Sequence[slice], fill: Any) -> bool:
     return bool(np.all(last != fill) and last.min() < last.max())
 
 
-def _fades(inwards: Any) -> bool:
-    sizes = np.abs(inwards[:3].astype(float))
-    return len(sizes) == 3 and bool(sizes[0] < sizes[1] and 2 * sizes[0] < sizes[2])
-
-
 def _share_around(line: Any, at: int) -> slice | None:
     """The run of zeros there, if it is what an even division of the line among some writers would give to one.
 
-    Padding at both ends is none, and nor is a margin into which the field fades.
+    Padding at both ends is none.
     """
     is_zero = line == 0
     ends = np.flatnonzero(~np.pad(is_zero, 1)) - 1
     start, stop, size = int(ends[ends < at][-1]) + 1, int(ends[ends > at][0]), len(is_zero)
-    is_padding = is_zero[0] and is_zero[-1] and stop - start < size
-    if is_padding or (start == 0 and _fades(line[stop:])) or (stop == size and _fades(line[:start][::-1])):
+    if is_zero[0] and is_zero[-1] and stop - start < size:
         return None
     for writers in range(1, min(size // _LEAST_TILE, _MOST_WRITERS_A_SIDE) + 1):
         least, spare = divmod(size, writers)
@@ -150,7 +144,16 @@ def lacks_a_share(array: Sliceable, box: Sequence[slice]) -> bool:
     first, column = np.argwhere(rows == 0)[0].tolist()
     point = *starts[first], column
     share = [_share_around(line(point, axis), point[axis]) for axis in range(3)]
-    return all(share) and holds_only(array, within(*share), 0)
+
+    def fades(axis: int, cut: Any) -> bool:
+        edge, inside = (cut.stop, cut.stop + 2) if cut.start == 0 else (cut.start - 1, cut.start - 3)
+        if not 0 <= inside < sizes[axis]:
+            return False
+        faces = (array[tuple(within(*share[:axis], at, *share[axis + 1 :]))] for at in (edge, inside))
+        near, far = (np.abs(np.asarray(face, float)).sum() for face in faces)
+        return bool(2 * near < far)
+
+    return all(share) and not any(map(fades, range(3), share)) and holds_only(array, within(*share), 0)
 
 
 def has_unwritten_zeros(

@@ -22,19 +22,13 @@ constexpr int32_t kMostWritersASide = 16, kLeastShare = 4;
 constexpr double kLeastShareVarying = 0.9;
 
 // The ends of the run of zeros there, if it is what an even division of the line among some writers would give to one.
-// Padding at both ends is none, and nor is a margin into which the field fades.
+// Padding at both ends is none.
 std::optional<std::pair<int32_t, int32_t>> share_around(const std::vector<double>& line, int32_t at) {
   const auto size = static_cast<int32_t>(line.size());
   int32_t start = at, stop = at;
   while (start > 0 && line[start - 1] == 0) --start;
   while (stop < size && line[stop] == 0) ++stop;
-  const auto fades = [&](int32_t edge, int32_t inside) {
-    return inside >= 0 && inside < size && std::abs(line[edge]) < std::abs(line[(edge + inside) / 2]) &&
-           2 * std::abs(line[edge]) < std::abs(line[inside]);
-  };
-  const bool is_padding = line.front() == 0 && line.back() == 0 && stop - start < size;
-  if (is_padding || (start == 0 && fades(stop, stop + 2)) || (stop == size && fades(start - 1, start - 3)))
-    return std::nullopt;
+  if (line.front() == 0 && line.back() == 0 && stop - start < size) return std::nullopt;
   for (int32_t writers = 1; writers <= std::min(size / kLeastShare, kMostWritersASide); ++writers) {
     // Each writer before it may have one of the spare cells, or the last all.
     const int32_t least = size / writers, spare = size % writers, more = stop - start - least;
@@ -128,6 +122,20 @@ bool lacks_a_share(const Index3& shape, const std::function<std::vector<double>(
     const auto ends = share_around(read(line_through(*zero, axis, shape)), (*zero)[axis]);
     if (!ends) return false;
     std::tie(share.low[axis], share.high[axis]) = *ends;
+  }
+  // Nor is a margin into which the field fades.
+  for (int axis = 0; axis < 3; ++axis) {
+    const int32_t step = share.low[axis] == 0 ? 1 : -1, edge = step > 0 ? share.high[axis] : share.low[axis] - 1;
+    const auto size_at = [&](int32_t at) {
+      IndexBox face = share;
+      face.low[axis] = at;
+      face.high[axis] = at + 1;
+      double sum = 0;
+      for (const double value : read(face)) sum += std::abs(value);
+      return sum;
+    };
+    const int32_t inside = edge + 2 * step;
+    if (inside >= 0 && inside < shape[axis] && 2 * size_at(edge) < size_at(inside)) return false;
   }
   for (IndexBox plane = share; plane.low[2] < share.high[2]; ++plane.low[2]) {
     plane.high[2] = plane.low[2] + 1;
