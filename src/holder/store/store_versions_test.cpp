@@ -9,7 +9,7 @@ using testing::IsEmpty;
 
 TEST_F(StoreTest, RefusesAFolderOfAnotherVersionAndLeavesItAlone) {
   SampleBatch({0}).put_in(*store);
-  set_store_version(3);
+  set_store_version(4);
   EXPECT_THAT([&] { restart(); }, fails_with("store_version"));
   EXPECT_EQ(disk->names.size(), 2);
 }
@@ -23,7 +23,7 @@ TEST_F(StoreTest, RaisesAFolderOfVersion1SoThatOlderProgramsRefuseIt) {
   EXPECT_THROW(restart(), std::system_error);
   EXPECT_EQ(disk->names.at("identity")->seen[4], std::byte{1});
   restart();
-  EXPECT_EQ(disk->names.at("identity")->seen[4], std::byte{2});
+  EXPECT_EQ(disk->names.at("identity")->seen[4], std::byte{3});
   EXPECT_EQ(store->store_id(), store_id);
   expect_whole(*store, batch.keys[0]);
 }
@@ -92,7 +92,7 @@ TEST_F(StoreTest, AnOldFolderOnAFullDiskIsServedAndRaisedBeforeItsFirstNewPack) 
   expect_whole(*store, keys[0]);
   EXPECT_EQ(disk->names["identity"]->seen[4], std::byte{1});
   SampleBatch({2}).put_in(*store);
-  EXPECT_EQ(disk->names["identity"]->seen[4], std::byte{2});
+  EXPECT_EQ(disk->names["identity"]->seen[4], std::byte{3});
 }
 
 }  // namespace
