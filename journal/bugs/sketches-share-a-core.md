@@ -25,8 +25,10 @@ The rows of a group ran side by side on six cores, with `holder.yields` off, at 
 **Not taken.** The 40 ms come out of the margin for stalls, so they would trade holes for late frames. They would also end the late refusal of `dlvr simulate --random 1 --seed 1102`,
 where a piece of a sketch gets its first try 35 ms before the end, with no hope and so no event.
 
-**Cost.** A holder with one core or less reports as little as half of its speed while it is busy with messages, where it reported four fifths. Its reads, uploads and copies are slower while sketches keep coming. The main job was not measured.
+**Cost.** A holder with one core or less reports as little as half of its speed while it is busy with messages, where it reported four fifths. Its reads, uploads and copies are slower while sketches keep coming.
 
 **Still open.** A piece that has begun, and a burst of messages, still hold a sketch up unforeseen.
 
 **Tests.** `DrawQueueTest.OnlyASketchHoldsUpStorageWork` has the rule. The effect shows only in runs like these.
+
+**Cost to the main job.** An outside checker ran 0.4.0 and `4039189f` in turn, on three seeds, without AVX-512. The worst 5% of frames had 39.6 and 37.1 dB, 38.9 and 42.1, and 43.2 and 41.8. No run had a hole, a refusal or a violation. Waits for the host's cores varied from 3 to 117 s, and were longest in the worst run, so these show neither a cost nor a gain.
