@@ -134,7 +134,8 @@ class Node:
 
     def kill(self) -> None:
         if self.running:
-            os.kill(self.pid, signal.SIGKILL)
+            with contextlib.suppress(ProcessLookupError):  # It may just have ended.
+                os.kill(self.pid, signal.SIGKILL)
         wait_for(lambda: not self.running, f"{self.id} to die")
 
     def pause(self) -> None:

@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import threading
 
 import numpy as np
 import pytest
@@ -83,15 +84,18 @@ def test_the_command_outlasts_a_rolling_restart_from_one_url(cluster):
 
 def test_python_outlasts_a_rolling_restart_from_one_url(cluster, monkeypatch):
     client, take = dlvr.Client(cluster.gateways[0].url, cluster.token), _Call.take
+    turn = threading.Lock()  # The next gateway can answer, on another thread, before the last is seen to be dead.
 
     def take_one_result(call, text):
         take(call, text)
         if json.loads(text).get("timestep", 3) < 3:
-            for gateway in cluster.gateways:
-                if not gateway.running:
-                    restart(cluster, gateway)
-            gateway_in_use(cluster, client).kill()
+            with turn:
+                for gateway in cluster.gateways:
+                    if not gateway.running:
+                        restart(cluster, gateway)
+                gateway_in_use(cluster, client).kill()
             raise ConnectionResetError
 
     monkeypatch.setattr(_Call, "take", take_one_result)
     assert client.statistics("steps", timesteps="all").max.tolist() == [0, 1, 2, 3]
+    turn.acquire()  # A thread that is left over must not restart a gateway of a stopped cluster.
