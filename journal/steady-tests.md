@@ -66,12 +66,13 @@ Logging every `wait_for` that took over a quarter of its time showed only fixed 
 
 Clusters now share frames, as the product does. A test that repeats a view to see a fault or to make load was at first marked `no_sharing`, since a recent picture would pass it unseen.
 
-Later runs found three more, each once.
+Later runs found four more, each once.
 
 | test | cause | fix |
 |---|---|---|
 | A flipped bit costs nothing | It compares two members' records, and one record's lease ended between the two reads. | It waits for that end first. |
 | Python outlasts a rolling restart | By reading, its hook ran on two of the client's threads. One restarted a gateway while the other still waited for it to die. | The hook takes a lock. The test ends by taking it too, since a thread was still at work in 1 of 96 teardowns. |
+| A holder fails behind a full link | It polls a holder's log, and probably met a line that was half written. | Only whole lines are read. |
 | A recovery that has missed a whole drain | Under AddressSanitizer the drain waited 10 minutes for a holder, slowed 400 times, to note the revocation. That note was paced like a write of blocks. Probably the idle process alone used more than its share, so its debt only grew. | The note has the thread for notes, which is not paced. |
 
 ## Sanitizers

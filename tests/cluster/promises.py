@@ -43,7 +43,8 @@ def tasks_logged_by(holder: Node) -> list[Task]:
     latest: dict[tuple[str, str], Task] = {}
     line = r"(\S+) \S+ debug: (asked|declined|absent) (\S+) (frame \d+ task \d+)"
     line += r"(?: of (\d+) ms within (\d+) ms timestep (\d+):(.*))?"
-    for stamp, verb, gateway, name, needs_ms, left_ms, timestep, blocks in re.findall(line, holder.log.read_text()):
+    whole_lines = holder.log.read_text().rpartition("\n")[0]  # The holder may be in the middle of one.
+    for stamp, verb, gateway, name, needs_ms, left_ms, timestep, blocks in re.findall(line, whole_lines):
         at = datetime.fromisoformat(stamp).timestamp()
         if verb == "asked":
             tasks.append(
