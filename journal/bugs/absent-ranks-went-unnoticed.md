@@ -12,6 +12,6 @@
 
 **No fix.** If the last ranks' files are gone, the rest are those of a whole, smaller run. To ask every join for its size would refuse all sound ones.
 
-**Cost.** 256 rows of each unchunked array are read once more. A step that fills just half of a channel needs `--sparse`. Shares of over 16 writers a side, and most runs of several absent ones, are not recognised.
+**Cost.** 256 rows of each unchunked array are read once more. A step that fills just half of a channel needs `--sparse`. Several absent ones [took another fix](zeros-of-several-ranks.md).
 
 **Test.** `test_unfinished_files.py` and `test_stated_facts.py`.

@@ -6,4 +6,4 @@
 - **Cause.** Only three formats had tests for it, and those were skipped if the fill meant no data.
 - **Fix.** Every format that can be sized first is tested for holes or for planes of zeros at its end. An absent chunk counts whatever it reads as.
 - **Cost.** A dense field that truly ends in two planes of zeros needs `--sparse`.
-- **Test.** `test_unfinished_files.py`. One rank's box of zeros with no hole is an expected failure: it is also what an obstacle looks like.
+- **Test.** `test_unfinished_files.py`. Ranks' boxes of zeros with no hole [came later](zeros-of-several-ranks.md).

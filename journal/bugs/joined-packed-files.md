@@ -7,4 +7,4 @@
 - **Cost.** Joined files with unlike packings and a valid range must be loaded one by one, since the later files' ranges are lost.
 - **Test.** `test_importers.py`: `test_packed_files_that_xarray_has_joined_or_changed_keep_their_values` and `test_of_the_least_packed_numbers_only_the_default_fill_is_no_data`.
 - **What failed.** Forgetting the default fill once a value does not fit. The next tester, a model, edited one voxel, and all that was never written became values: `test_an_edit_does_not_turn_the_default_fill_of_a_packed_file_into_values`.
-- **Open.** After arithmetic, or in a later file of a join, xarray keeps no trace of the packing, so the default fill is a value. `test_the_default_fill_of_a_packed_file_is_no_data_after_arithmetic` and `test_joined_packed_files_with_a_valid_range_load` are expected failures.
+- **Left at first.** After arithmetic, or in a later file of a join, xarray keeps no trace of the packing, so the default fill is a value. `test_the_default_fill_of_a_packed_file_is_no_data_after_arithmetic` and `test_joined_packed_files_with_a_valid_range_load` were expected failures, until [the user was asked](gaps-became-values-after-xarray-or-dask.md).

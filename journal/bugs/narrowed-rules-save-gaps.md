@@ -10,7 +10,7 @@
 
 **What failed.** Letting an array of an incomplete NetCDF file pass if it holds no zeros. Its test failed now and then, since a chunk that was not filled reads as stale memory.
 
-**No fix.** Twice an unwritten short can be identical to an array that was never in a file, if it has no coordinates. Only refusing every such array would catch it. Arithmetic on Zarr that is already in memory, and stores of over 65,536 chunks, are still judged by their values.
+**No fix.** Twice an unwritten short can be identical to an array that was never in a file, if it has no coordinates. Only refusing every such array would catch it. Arithmetic on Zarr that is already in memory is still judged by its values. Huge stores [took another fix](stores-judged-by-one-timestep.md).
 
 **Cost.** A list of the store's chunks for each timestep, and one more read of a volume if some are absent. A computed array is refused even if the gap lies in a part that it does not read.
 

@@ -9,4 +9,4 @@
 - **Test.** `test_readers.py`: `test_a_blosc_chunk_that_is_cut_short_is_refused_through_xarray`, `test_a_lost_zarr_chunk_is_refused_through_xarray_if_it_is_read`,
   and `test_a_lost_zarr_chunk_is_refused_through_dask`.
 - **Open.** For an array in memory no fix is possible: the chunks were read before the loader was called, and it is identical to that of a whole store with those values.
-  `test_a_lost_zarr_chunk_is_refused_after_xarray_has_loaded_it` is an expected failure.
+  `test_a_lost_zarr_chunk_is_refused_after_xarray_has_loaded_it` passes since [the user is asked](gaps-became-values-after-xarray-or-dask.md).

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -20,7 +20,7 @@ _ROUNDING_NOISE = 1e-13
 
 _UNSIGNED_OR_MARKS = (
     "it holds negative integers, and a valid range that only unsigned ones reach. If they stand for large values, give "
-    "--fill nan. If they mean no data, name them, as in --fill=-32767, which is NetCDF's own. "
+    "--fill nan, and --fill=-32767 too if NetCDF has masked any. If they mean no data, name them, as in --fill=-9999. "
     "In Python, that is fill_values=."
 )
 
@@ -70,7 +70,7 @@ def _is_unsigned(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> bool:
 
 def netcdf_default_fill(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> list[float]:
     """What NetCDF leaves where nothing was written. For bytes and _Unsigned, that number may well be data."""
-    if "_FillValue" in attributes or _is_unsigned(attributes, dtype) or _range_that_needs_unsigned(attributes, dtype):
+    if "_FillValue" in attributes or _is_unsigned(attributes, dtype):
         return []
     if dtype.kind == "f":
         return [9.9692099683868690e36]
@@ -92,9 +92,10 @@ class Encoding:
     # What may mean no data or be a true value, and the refusal of an array that holds any such.
     doubt: tuple[Encoding, str] | None = None
     is_doubt_final: bool = False  # Such numbers were misread, so the user cannot declare them true.
+    presumed_fills: tuple[float, ...] = ()  # NetCDF's own, for as long as that doubt stands.
 
     @classmethod
-    def of(cls, attributes: Mapping[str, Any], dtype: np.dtype[Any], more_fills: Iterable[float] = ()) -> Encoding:
+    def of(cls, attributes: Mapping[str, Any], dtype: np.dtype[Any], more_fills: Sequence[float] = ()) -> Encoding:
         scale, offset = _packing(attributes)
         is_unsigned = _is_unsigned(attributes, dtype) or bool(_range_that_needs_unsigned(attributes, dtype))
         doubt = (cls(low=0), _UNSIGNED_OR_MARKS) if is_unsigned and not _is_unsigned(attributes, dtype) else None
@@ -111,8 +112,10 @@ class Encoding:
                     limits[side if scale > 0 else 1 - side] = float(np.rint((np.float64(limit) - offset) / scale))
                 else:
                     limits[side] = stored(limit)
-        fills = *marks_of_no_data(attributes), *more_fills
-        return cls(tuple(map(stored, fills)), limits[0], limits[1], scale, offset, is_unsigned, doubt)
+        presumed = [fill for fill in more_fills if doubt and fill in netcdf_default_fill(attributes, dtype)]
+        fills = *marks_of_no_data(attributes), *(fill for fill in more_fills if fill not in presumed)
+        found = cls(tuple(map(stored, fills)), limits[0], limits[1], scale, offset, is_unsigned, doubt)
+        return replace(found, presumed_fills=tuple(presumed))
 
     @property
     def is_scaled(self) -> bool:
@@ -127,7 +130,7 @@ class Encoding:
 
     def decode(self, stored: Any) -> npt.NDArray[Any]:
         """The values, with NaN for no data. A masked array's mask counts too."""
-        values, fills = np.asarray(stored), self.fill_values
+        values, fills = np.asarray(stored), self.fill_values + self.presumed_fills * bool(self.doubt)
         if self.is_unsigned:
             fills = tuple(fill + 2.0 ** (8 * values.itemsize) if fill < 0 else fill for fill in fills)
             values = values.view(values.dtype.str.replace("i", "u"))

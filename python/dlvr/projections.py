@@ -21,6 +21,20 @@ def _spelled(vector: list[float], digits: int = 3) -> str:
     return f"({', '.join(f'{part + 0:.{digits}g}' for part in vector)})"
 
 
+def _slice_arguments(request: Json) -> Json:
+    """Those of Client.slice that make this request."""
+    same = "axis", "up", "width", "pixels", "depth", "weight", "level", "timestep", "allow_missing"
+    sphere = request.get("sphere")
+    return {key: request[key] for key in same if key in request} | {
+        "name": request["dataset"],
+        "at": request["centre"],
+        "low": request["box"]["min"],
+        "high": request["box"]["max"],
+        "sphere": sphere and (sphere["centre"], sphere["radius"]),
+        "where": {each["dataset"]: (each["min"], each["max"]) for each in request["where"]},
+    }
+
+
 @dataclass(frozen=True, eq=False)
 class Projection:
     """It shows inline in a notebook, and NumPy takes it as an array.
@@ -80,9 +94,10 @@ class Projection:
 
     @property
     def manifest(self) -> Json:
-        """`reduction` is a request for it, and `sha256` is of its values."""
+        """`reduction` is a request for it, and `sha256` is of its values. A slice has `slice` too, as Slice does."""
         asked = self.request | {"timestep": self.timestep, "timesteps": None}
-        return {"reduction": asked, "sha256": hashlib.sha256(self.values.data).hexdigest()}
+        again = {"slice": _slice_arguments(asked)} if self.kind == "slice" else {}
+        return again | {"reduction": asked, "sha256": hashlib.sha256(self.values.data).hexdigest()}
 
     def figure(self, **options: Any) -> Figure:
         """Draws it with its coordinates and a colour bar. It takes the options of Slice.figure."""

@@ -6,7 +6,7 @@ import itertools
 import math
 import re
 import warnings
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
 from .errors import BadVolume
@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 _BLOCKS = 16, 32, 64, 128, 256
 _USUAL_MOST_BLOCKS = 32768
 _LONGEST_LABEL = 256
+_MOST_STEPS_AHEAD = 2
 _NUMBER = re.compile(r"(\d+(?:\.\d+)?)")
 _PART = re.compile(
     r"(?<![a-z])(?:cpu|rank|proc|processor|(?<=\.)grid|block|tile|patch|piece)[-_.=]?(\d+)", re.IGNORECASE
@@ -38,8 +39,25 @@ def _bare(stated: Json, volumes: Sequence[Volume]) -> Json:
     return stated
 
 
-def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Volume]:
-    """In the order of their own times, if they all have one. What is `stated` holds for each."""
+def _require_no_doubtful_time(volumes: Sequence[Volume], earlier_times: Callable[[], Sequence[float]]) -> None:
+    """What might be a time of day is the run's if it lies among its other times, or follows them at their pace."""
+    if not (doubtful := [volume for volume in volumes if volume.doubt_of_time]):
+        return
+    sure = {*earlier_times(), *(it.time for it in volumes if it.time is not None and not it.doubt_of_time)}
+    for time, volume in sorted(((it.time or 0, it) for it in doubtful), key=lambda pair: pair[0]):
+        pace = max((later - earlier for earlier, later in itertools.pairwise(sorted(sure))), default=0)
+        if not sure or not min(sure) <= time <= max(sure) + _MOST_STEPS_AHEAD * pace:
+            raise BadVolume(f"{volume.name}: {volume.doubt_of_time}")
+        sure.add(time)
+
+
+def as_volumes(
+    timesteps: Sequence[Sliceable | Volume], stated: Json, earlier_times: Callable[[], Sequence[float]] = tuple
+) -> list[Volume]:
+    """In the order of their own times, if they all have one. What is `stated` holds for each.
+
+    `earlier_times` gives those of the dataset that they are appended to.
+    """
     place = {"spacing": stated["spacing"]} if stated.get("spacing") is not None else {}
     if stated.get("origin") is not None:
         place["origin"] = 0, 0, 0  # So that none is looked for. The true one follows, with its units.
@@ -50,8 +68,7 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
         cure = "Give --time-units or --times (time_units= or times=)"
         raise BadVolume(f"the arrays count time differently, in {sorted(units)}. {cure}.")
     if "times" not in stated:
-        if doubtful := [volume for volume in volumes if volume.doubt_of_time]:
-            raise BadVolume(f"{doubtful[0].name}: {doubtful[0].doubt_of_time}")
+        _require_no_doubtful_time(volumes, earlier_times)
         _require_other_moments(volumes)
     if len(times) < len(volumes) or len(units) > 1 or len(set(times)) == 1:
         _require_listed_in_time(volumes, stated)

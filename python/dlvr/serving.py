@@ -3,6 +3,8 @@
 The files are the arguments, and standard input is a socket. Each message is a line of JSON. The first has the options,
 and is answered with the description. Each other asks for a box, whose float32 values follow the answer. A timestep
 that is described as raw bytes is read by the program itself, on all its threads.
+
+Before the description may come a question for the times of the dataset that the files are appended to.
 """
 
 from __future__ import annotations
@@ -47,9 +49,13 @@ def main() -> None:
     def answer(**message: Any) -> None:
         link.sendall(json.dumps(message, ensure_ascii=False).encode(errors="replace") + b"\n")
 
+    def earlier_times() -> list[float]:
+        answer(question="earlier_times")
+        return list(next(requests))
+
     try:
         stated = (request := next(requests))["stated"]
-        volumes = as_volumes(_open(sys.argv[1:], request), stated)
+        volumes = as_volumes(_open(sys.argv[1:], request), stated, earlier_times)
         dataset = describe("files", volumes, 0, stated | ({"times": []} if "times" in stated else {}))
         for volume in volumes:
             volume.survey()

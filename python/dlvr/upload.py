@@ -73,6 +73,11 @@ def find_dataset(gateways: Gateways, name: str, *, may_be_new: bool) -> Json | N
     return None
 
 
+def times_of(gateways: Gateways, name: str) -> list[float]:
+    """A dataset that is yet to be made has none."""
+    return list((find_dataset(gateways, name, may_be_new=True) or {}).get("times", []))
+
+
 def make_room(gateways: Gateways, request: Json, new_dataset: Json | None, name: str) -> Json:
     """Appends timesteps to a dataset, which it first creates if it is new. Gives it, with `first_timestep`."""
     try:

@@ -157,6 +157,71 @@ def test_a_store_may_leave_out_its_background_and_later_timesteps(tmp_path):
     np.testing.assert_array_equal(whole(Volume(dask.array.from_zarr(str(tmp_path))[0] + NOISE)), ball + NOISE)
 
 
+def test_only_the_timesteps_that_it_reads_count(tmp_path):
+    balls = np.stack([NOISE * (radius > RADIUS) for radius in (11, 9, 0)])
+    store = zarr.open_group(str(tmp_path)).array("rho", balls, chunks=(1, 4, 4, 4), write_empty_chunks=False)
+    store.attrs["_ARRAY_DIMENSIONS"] = list("tzyx")
+    (tmp_path / "rho/1.2.2.2").unlink()
+    lazy = xarray.open_zarr(tmp_path, consolidated=False, mask_and_scale=False).rho
+    for run in dask.array.from_zarr(store), lazy:
+        np.testing.assert_array_equal(whole(Volume(run[0] + NOISE)), balls[0] + NOISE)
+        for volume in Volume(run[1] + NOISE), Volume(run + NOISE, at=2), Volume(run[:2].sum(axis=0)):
+            with pytest.raises(BadVolume, match="incomplete"):
+                whole(volume)
+    assert type(store) is zarr.Array
+
+
+def test_a_lost_chunk_shows_in_a_slice_of_a_huge_store(tmp_path):
+    store = zarr.open(str(tmp_path), "w", shape=(4096, 4096, 24), chunks=8, dtype="f4")
+    store[800:824, :24] = NOISE
+    part = dask.array.from_zarr(store, chunks=(200, 24, 24))[800:824, :24]
+    np.testing.assert_array_equal(whole(Volume(part + NOISE)), 2 * NOISE)
+    (tmp_path / "101.1.1").unlink()
+    with pytest.raises(BadVolume, match="incomplete"):
+        whole(Volume(part + NOISE))
+
+
+def sum_in_memory_with_a_lost_chunk(store):
+    xarray.Dataset({"rho": (tuple("zyx"), NOISE)}).chunk(8).to_zarr(store)
+    (store / "rho/1.1.1").unlink()
+    return xarray.open_zarr(store).rho.load().fillna(0) + NOISE
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing leads back to the store")
+def test_a_lost_chunk_is_refused_after_arithmetic_in_memory(tmp_path):
+    with pytest.raises(BadVolume):
+        whole(Volume(sum_in_memory_with_a_lost_chunk(tmp_path)))
+
+
+def test_nothing_tells_that_sum_from_one_that_was_never_in_a_store(tmp_path):
+    added = sum_in_memory_with_a_lost_chunk(tmp_path)
+    made = xarray.DataArray(added.values.copy(), dims=tuple("zyx"), name="rho")
+    assert added.identical(made) and added.encoding == made.encoding and type(added.variable._data) is np.ndarray
+
+
+@pytest.mark.parametrize("factor", [2.0, 1e-3, 9.81])
+def test_one_unwritten_short_is_refused_in_other_units_without_coordinates(tmp_path, factor):
+    scaled = factor * xarray.load_dataarray(write(tmp_path / "a.nc", "i2", coordinates=False))
+    with pytest.raises(BadVolume, match="never written"):
+        whole(Volume(scaled))
+    expected = np.where(RAMP == 1, np.nan, scaled).astype("f4")
+    np.testing.assert_array_equal(whole(Volume(scaled, fill_values=[float(scaled.min())])), expected)
+    whole(Volume(scaled.where(RAMP != 1, -30000 * factor)))
+
+
+def test_the_written_timesteps_of_a_file_load_through_xarray(tmp_path):
+    with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
+        file.set_fill_off()
+        sides = [file.createDimension(axis, n).name for axis, n in zip("tzyx", (3, *NOISE.shape), strict=True)]
+        file.createVariable("rho", "f4", sides, chunksizes=(1, 8, 8, 8))[0] = NOISE
+    for chunks in None, {"t": 1}:
+        with xarray.open_dataarray(tmp_path / "a.nc", chunks=chunks) as run:
+            for volume in Volume(run, at=0), Volume(run[0]):
+                np.testing.assert_array_equal(whole(volume), NOISE)
+            with pytest.raises(BadVolume, match="incomplete"):
+                whole(Volume(run[1]))
+
+
 @pytest.mark.parametrize(("model", "chunks"), [("NETCDF3_64BIT_OFFSET", None), ("NETCDF4", None), ("NETCDF4", [8] * 3)])
 def test_the_file_shows_a_gap_that_was_not_filled(tmp_path, model, chunks):
     for name, slabs in ("whole", (0, 8, 16)), ("part", (0, 16)):

@@ -204,6 +204,19 @@ def test_only_negative_shorts_raise_that_question(marks, opener):
         opener("high").survey()
 
 
+def test_netcdfs_own_mask_does_not_raise_it():
+    masked = np.ma.masked_greater(RAMP, 400)
+    with netCDF4.Dataset("a.nc", "w", format="NETCDF3_CLASSIC") as file:
+        counts = file.createVariable(
+            "n", "i2", [file.createDimension(*it).name for it in zip("zyx", RAMP.shape, strict=True)]
+        )
+        counts[:] = masked
+        counts.setncattr("valid_range", np.int32([0, 65534]))
+    for volume in open_volume("a.nc"), Volume(xarray.load_dataarray("a.nc")):
+        volume.survey()
+        np.testing.assert_array_equal(whole(volume), masked.filled(np.nan))
+
+
 def test_shorts_that_the_user_calls_unsigned_keep_every_value_or_are_refused():
     values = np.uint16([[[5, 32769, 60000]]])
     for name, marks in ("plain", {}), ("marked", {"_FillValue": np.int16(-1)}):

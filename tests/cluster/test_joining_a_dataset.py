@@ -1,5 +1,7 @@
 """One rule says what may join a dataset: in one series, by appending, or with --first-timestep."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -69,6 +71,31 @@ def test_units_may_be_spelt_otherwise(ingest, way):
     name = next(NAMES)
     for timestep, (values, lengths) in enumerate([("g/cm^3", "km"), ("g/cm**3", "kilometers")]):
         assert ingest(name, *way(timestep), "--units", values, "--length-units", lengths, "a.npy")[0] == 0
+
+
+@pytest.mark.parametrize("way", WAYS.values(), ids=WAYS)
+def test_bare_values_join_converted_ones_once_their_units_are_stated(cluster, ingest, way):
+    field(1000 * RAMP).assign_attrs(units="kg/m^3").to_netcdf("a.nc")
+    np.save("b.npy", RAMP)
+    name = next(NAMES)
+    assert ingest(name, *way(0), "--units", "g/cm^3", "a.nc")[0] == 0
+    assert "units: the dataset" in ingest(name, *way(1), "--field", "rho", "b.npy")[1]
+    assert ingest(name, *way(1), "--field", "rho", "--units", "g/cm^3", "b.npy")[0] == 0
+    np.testing.assert_allclose([read_back(cluster, name, n) for n in range(2)], [RAMP] * 2, rtol=1e-6)
+
+
+def test_a_title_like_a_time_of_day_may_carry_a_run_on(cluster, ingest):
+    for time in 800, 900, 1000, 1100, 2130:
+        Path(f"{time}.vtk").write_text(
+            f"# vtk DataFile Version 3.0\nwritten at time={time}\nASCII\nDATASET STRUCTURED_POINTS\nDIMENSIONS 2 2 2\n"
+            "ORIGIN 0 0 0\nSPACING 1 1 1\nPOINT_DATA 8\nSCALARS rho float\nLOOKUP_TABLE default\n1 2 3 4 5 6 7 8\n"
+        )
+    name = next(NAMES)
+    assert "time of day" in ingest(name, "--append", "1000.vtk")[1]
+    assert ingest(name, "--append", "800.vtk", "900.vtk", "1000.vtk")[0] == 0
+    assert ingest(name, "--append", "1100.vtk")[0] == 0
+    assert "time of day" in ingest(name, "--append", "2130.vtk")[1]
+    assert cluster.call("GET", f"/v1/datasets/{name}").json()["times"] == [800, 900, 1000, 1100]
 
 
 def test_other_units_excuse_no_forgotten_offset(ingest):

@@ -115,6 +115,38 @@ def test_so_is_one_in_a_field_that_changes_sign(routes):
         result.check_refused("incomplete")
 
 
+Z, Y, X = np.indices(DENSE.shape)
+RANK = Z // 12 * 16 + Y // 12 * 4 + X // 12
+GAPS = {
+    "two neighbours": np.isin(RANK, [21, 22]),
+    "a machine's": np.isin(RANK, range(19, 30)),
+    "both ends of a row": np.isin(RANK, [20, 23]),
+    "uneven neighbours": (Z < 20) & (Y >= 39) & (X >= 10) & (X < 39),
+    "all but the first": RANK > 0,
+    "thin slabs": np.isin(Z, [8, 9]),
+}
+BACKGROUNDS = {
+    "a cube in the middle": (np.abs(np.array([Z, Y, X]) - 23.5) < 16).all(axis=0),
+    "a cylinder": np.hypot(Z - 24, Y - 24) < 12,
+    "a hollow": BALL > 0,
+    "hills": 12 + 4 * np.sin(X / 5) * np.sin(Y / 7) > Z,
+    "buildings": (Z < 13) & (Y % 11 < 5) & (X % 14 < 5),
+    "walls": (Z % 47 == 0) | (Y % 47 == 0),
+    "pores": DENSE < 1.3,
+    "a thin floor": Z < 3,
+}
+
+
+@pytest.mark.parametrize("kind", GAPS | BACKGROUNDS)
+def test_both_commands_tell_several_absent_ranks_from_a_background(routes, kind):
+    np.save("a.npy", values := np.where((GAPS | BACKGROUNDS)[kind], 0, DENSE))
+    for result in routes.commands("a.npy"):
+        if kind in GAPS:
+            result.check_refused("incomplete", "--sparse")
+        else:
+            result.check(values)
+
+
 def test_a_field_around_an_obstacle_loads(routes):
     values = DENSE.copy()
     values[:12, 18:30, 18:30] = 0

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +21,7 @@ from .unwritten import breaks_off, pieces_in
 
 # The fill of floats is 1e37, so even in other units it is huge, and far ahead of every true value.
 _LEAST_FLOAT_FILL, _LEAST_LEAD = 1e20, 1e15
+_FILL_OF_SHORTS, _LEAST_LEAD_OF_SHORTS = 32767, 2
 
 
 def _fills_of(attributes: Any, dtype: np.dtype[Any]) -> list[float]:
@@ -84,6 +85,14 @@ def _largest_sizes(piece: Any) -> set[float]:
     return {float(largest), float(sizes.max(initial=0, where=sizes < largest))} - {0}
 
 
+def _is_rescaled_fill(pieces: Iterable[Any], sizes: list[float]) -> bool:
+    """Whether the largest size stands alone, and all values are whole multiples of what makes it the fill of shorts."""
+    if len(sizes) < 2 or sizes[-1] < _LEAST_LEAD_OF_SHORTS * sizes[-2] or sizes[-1] > _FILL_OF_SHORTS * sizes[-2]:
+        return False
+    counts = (piece[np.isfinite(piece)].astype("f8") / sizes[-1] * _FILL_OF_SHORTS for piece in pieces)
+    return all(np.allclose(some, np.rint(some), rtol=1e-6, atol=0) for some in counts)
+
+
 def refuse_default_fill(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
     """A FinderOfUnwritten that raises BadVolume itself, so as to name the number."""
     fills, occurs = _fills_by_coordinates(array)
@@ -98,7 +107,8 @@ def refuse_default_fill(array: Any, key: Any, is_data: Callable[[Any], bool]) ->
         found.add(piece)
         sizes |= _largest_sizes(piece)
     held |= _fills_at_ends(found, array.dtype)
-    if len(sizes) > 1 and max(sizes) > max(_LEAST_FLOAT_FILL, _LEAST_LEAD * sorted(sizes)[-2]):
+    is_huge = len(sizes) > 1 and max(sizes) > max(_LEAST_FLOAT_FILL, _LEAST_LEAD * sorted(sizes)[-2])
+    if is_huge or (-found.low > found.high and _is_rescaled_fill(pieces_in(values, box), sorted(sizes))):
         held.add(max(found.low, found.high, key=abs))
     # Unpacking or arithmetic may have made any number of it.
     if (last := float(values[tuple(cut.stop - 1 for cut in box)])) and breaks_off(values, box, last):

@@ -107,13 +107,13 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
         return bool(_mapped_count(array) < array.size)
     if _lacks_chunk(array, box) if array.chunks else not array.external and _has_hole(array, box):
         return True
+    if has_unwritten_zeros(array, key, is_data, is_chunked=bool(array.chunks)):  # Writers may fill it themselves.
+        return True
     if not is_data(fill):  # NetCDF's fill is also what its writers mask values with.
         return bool(np.isnan(fill)) and "_FillValue" not in array.attrs and breaks_off(array, box, fill)
     properties = array.id.get_create_plist()
     is_early = properties.get_alloc_time() == h5py.h5d.ALLOC_TIME_EARLY and properties.get_layout() != h5py.h5d.COMPACT
-    if is_early or fill != 0:
-        return has_empty_part(array, box, fill, array.chunks)
-    return has_unwritten_zeros(array, key, is_data, is_chunked=bool(array.chunks))
+    return bool(is_early or fill != 0) and has_empty_part(array, box, fill, array.chunks)
 
 
 def lacks_storage(path: Path, array: Any, box: list[slice]) -> bool:

@@ -15,13 +15,14 @@ from .classic_netcdf import has_hole
 from .described import as_slices, computed
 from .hdf5 import lacks_storage
 from .lost_chunks import in_flat_cubes
-from .source_files import stores_behind, variables_behind, variables_in
+from .source_files import readers_of_stores, stores_behind, variables_behind, variables_in
+from .source_reads import Reads, watching
 from .unwritten import pieces_in
-from .zarr_store import has_lost_chunk, reads_unset_memory
+from .zarr_store import has_lost_chunk, may_lack_chunks, reads_unset_memory
 
 _INCOMPLETE = (
-    "it may be incomplete: part of {} was never written, or not copied, and xarray and Dask do not say which part they "
-    "read. Use dlvr.open_volume, or if all that this array needs is there, dlvr.Volume(array, sparse=True)."
+    "it may be incomplete: part of {} was never written, or not copied. Use dlvr.open_volume, or if all that this "
+    "array needs is there, dlvr.Volume(array, sparse=True)."
 )
 _OUT_OF_REACH = (
     "it may be incomplete: it was read from a store with no fill value, where zarr 2 gives stale memory for a lost "
@@ -57,17 +58,22 @@ def refuse_incomplete_source(array: Any, key: Any, is_data: Callable[[Any], bool
     """A FinderOfUnwritten that raises BadVolume itself, so as to name the source."""
     if _may_hold_unset_memory(array):
         raise BadVolume(_OUT_OF_REACH)
-    for path, name in sorted(variables_behind(array)):  # No value can clear it: an absent chunk reads as stale memory.
-        if _has_any_gap(path, name, (status := path.stat()).st_mtime_ns, status.st_size):
-            raise BadVolume(_INCOMPLETE.format(f"{name} in {path}"))
-    if not any(map(has_lost_chunk, stores_behind(array))):
+    variables = [
+        (path, name, list(map(Reads, readers)))
+        for (path, name), readers in variables_behind(array).items()
+        if _has_any_gap(path, name, (status := path.stat()).st_mtime_ns, status.st_size)
+    ]
+    stores = {Reads(reader): store for reader, store in readers_of_stores(array) if may_lack_chunks(store)}
+    if not variables and not stores:
         return False
-    may_hold_it = "dtype" not in getattr(array, "encoding", {})  # Arithmetic drops that.
-    for piece in pieces_in(computed(array), as_slices(key)):
-        flat = np.unique(piece[in_flat_cubes(piece)])
-        if len(flat) == 1 and np.isfinite(flat[0]) and not is_data(flat[0]):  # The user has named the gap's number.
-            return False
-        may_hold_it |= bool(len(flat) or not piece.all() or np.isnan(piece).any())
-    if may_hold_it:
+    is_gap_named = False
+    with watching([*stores, *(reads for *_, some in variables for reads in some)]):
+        for piece in pieces_in(computed(array), as_slices(key)):
+            flat = np.unique(piece[in_flat_cubes(piece)])
+            is_gap_named |= bool(len(flat) == 1 and np.isfinite(flat[0]) and not is_data(flat[0]))
+    for path, name, some in variables:  # No value can clear it: an absent chunk reads as stale memory.
+        if not some or any(has_unfilled_gap(path, name, list(box)) for reads in some for box in reads.boxes()):
+            raise BadVolume(_INCOMPLETE.format(f"{name} in {path}"))
+    if not is_gap_named and any(has_lost_chunk(store, box) for reads, store in stores.items() for box in reads.boxes()):
         raise BadVolume(_INCOMPLETE.format("its Zarr store"))
     return False

@@ -14,7 +14,7 @@ from ..encoding import Encoding, marks_of_no_data, netcdf_default_fill
 from ..errors import BadVolume
 from .classic_netcdf import has_hole, require_whole
 from .default_fill import refuse_default_fill
-from .described import LazyArray, as_slices
+from .described import LazyArray, as_slices, computed
 from .incomplete_sources import has_unfilled_gap, refuse_incomplete_source
 from .lost_chunks import may_be_from_zarr, refuse_lost_chunk
 from .source_files import bounds_of, has_lost_bounds
@@ -101,9 +101,15 @@ def xarray_variable(array: Any) -> Variable:
     root = Group({str(name): other.variable for name, other in coordinates.items()}, {})
     finders = [refuse_default_fill] * ("dtype" not in array.encoding and "_FillValue" not in array.attrs)
     finders += [refuse_lost_chunk] * may_be_from_zarr(array) + [refuse_incomplete_source]
+    finders += [_has_unwritten_zeros] * Path(array.encoding.get("source", "")).is_file()
     variable.is_unwritten = partial(_any_finds, finders, array)
     variable.lost_bounds = [str(name) for name in array.dims if name in coordinates and has_lost_bounds(array, name)]
     return replace(variable, attributes=attributes, find=find, root=root)
+
+
+def _has_unwritten_zeros(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
+    is_chunked = bool(array.chunks or (array.encoding.get("chunksizes") and not array._in_memory))
+    return has_unwritten_zeros(computed(getattr(array, "variable", array)), key, is_data, is_chunked=is_chunked)
 
 
 def _any_finds(finders: list[Any], *arguments: Any) -> bool:

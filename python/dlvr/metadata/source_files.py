@@ -48,20 +48,26 @@ def _objects_behind(array: Any) -> Iterator[tuple[str, str, Any]]:
             waiting += gc.get_referents(item)
 
 
-def stores_behind(array: Any) -> Iterator[Any]:
-    """The arrays of Zarr that it still refers to."""
+def readers_of_stores(array: Any) -> Iterator[tuple[Any, Any]]:
+    """The arrays of Zarr that it still refers to, each after the object that it reads it by."""
     for library, kind, item in _objects_behind(array):
         if (library, kind) in (("zarr", "Array"), ("xarray", "ZarrArrayWrapper")):
-            yield item if library == "zarr" else item.get_array()
+            yield item, item if library == "zarr" else item.get_array()
 
 
-def variables_behind(array: Any) -> set[tuple[Path, str]]:
-    """The files and names of the NetCDF variables that it still refers to, or that it may have been read from."""
-    wrappers = (item for _, kind, item in _objects_behind(array) if kind in _NETCDF_WRAPPERS)
-    found = {(getattr(item.datastore, "_filename", ""), item.variable_name) for item in wrappers}
+def stores_behind(array: Any) -> Iterator[Any]:
+    return (store for _, store in readers_of_stores(array))
+
+
+def variables_behind(array: Any) -> dict[tuple[Path, str], list[Any]]:
+    """The files and names of the NetCDF variables that it may come from, with any objects that still read them."""
+    found: dict[tuple[Any, Any], list[Any]] = {}
     if hasattr(array, "coords"):
-        found |= {(each.encoding.get("source", ""), array.name) for each in (array, *array.coords.values())}
-    return {(Path(path), str(name)) for path, name in found if isinstance(path, str) and os.path.isfile(path)}
+        found = {(each.encoding.get("source", ""), array.name): [] for each in (array, *array.coords.values())}
+    for item in (item for _, kind, item in _objects_behind(array) if kind in _NETCDF_WRAPPERS):
+        found.setdefault((getattr(item.datastore, "_filename", ""), item.variable_name), []).append(item)
+    files = (place for place in found if isinstance(place[0], str) and os.path.isfile(place[0]))
+    return {(Path(path), str(name)): found[path, name] for path, name in files}
 
 
 def has_lost_bounds(array: Any, dimension: Any) -> bool:

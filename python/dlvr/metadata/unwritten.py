@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import errno
 import itertools
+import math
 import os
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -14,12 +15,12 @@ from typing import Any
 import numpy as np
 
 from ..pieces import Box, boxes
+from .absent_writers import Run, lacks_shares
 from .described import Sliceable, as_slices
 
 _TILES_A_SIDE, _LEAST_TILE = 8, 4
 _WINDOW = 256
-_MOST_WRITERS_A_SIDE = 16
-_LEAST_SHARE_VARYING = 0.9
+_MOST_BYTES_HELD = 512 << 20
 
 # File systems with larger blocks, such as ZFS and those on a network, may store written zeros as holes too.
 _BLOCK = 4096
@@ -98,62 +99,15 @@ def breaks_off(array: Sliceable, box: Sequence[slice], fill: Any) -> bool:
     return bool(np.all(last != fill) and last.min() < last.max())
 
 
-def _share_around(line: Any, at: int) -> slice | None:
-    """The run of zeros there, if it is what an even division of the line among some writers would give to one.
-
-    Padding at both ends is none.
-    """
-    is_zero = line == 0
-    ends = np.flatnonzero(~np.pad(is_zero, 1)) - 1
-    start, stop, size = int(ends[ends < at][-1]) + 1, int(ends[ends > at][0]), len(is_zero)
-    if is_zero[0] and is_zero[-1] and stop - start < size:
-        return None
-    for writers in range(1, min(size // _LEAST_TILE, _MOST_WRITERS_A_SIDE) + 1):
-        least, spare = divmod(size, writers)
-        before, shift = divmod(start, least)  # Each writer before it may have one of the spare cells, or the last all.
-        if shift <= min(before, spare) and 0 <= stop - start - least <= (spare if stop == size else min(spare, 1)):
-            return slice(start, stop)
-    return None
-
-
-def lacks_a_share(array: Sliceable, box: Sequence[slice]) -> bool:
-    """Whether a field that varies from cell to cell has a box of zeros that is one writer's share."""
-    if len(axes := _long_axes(box)) != 3:
-        return False
-
-    def within(*cuts: Any) -> list[slice]:
+def _lacks_shares(array: Sliceable, box: Sequence[slice]) -> bool:
+    def read(runs: Sequence[Run]) -> Any:
         part = list(box)
-        for axis, cut in zip(axes, as_slices(cuts), strict=True):
-            part[axis] = slice(box[axis].start + cut.start, box[axis].start + cut.stop)
-        return part
+        for axis, (start, stop) in zip(axes, runs, strict=True):
+            part[axis] = slice(box[axis].start + start, box[axis].start + stop)
+        return np.asarray(array[tuple(part)])
 
-    def line(point: Sequence[int], axis: int) -> Any:
-        return np.ravel(array[tuple(within(*point[:axis], slice(0, sizes[axis]), *point[axis + 1 :]))])
-
-    sizes = [box[axis].stop - box[axis].start for axis in axes]
-    probed = (
-        sorted({n * (2 * k + 1) // (2 * _MOST_WRITERS_A_SIDE) for k in range(_MOST_WRITERS_A_SIDE)}) for n in sizes[:2]
-    )
-    starts = list(itertools.product(*probed))
-    rows = np.array([line(start, 2) for start in starts])
-    own, above, before = rows[1:, 1:], rows[:-1, 1:], rows[1:, :-1]
-    if rows.all() or np.sum((own != 0) & (own != above) & (own != before)) <= _LEAST_SHARE_VARYING * np.sum(own != 0):
-        return False
-    if not all(_share_around(row, int(np.argmax(row == 0))) for row in rows if not row.all()):
-        return False
-    first, column = np.argwhere(rows == 0)[0].tolist()
-    point = *starts[first], column
-    share = [_share_around(line(point, axis), point[axis]) for axis in range(3)]
-
-    def fades(axis: int, cut: Any) -> bool:
-        edge, inside = (cut.stop, cut.stop + 2) if cut.start == 0 else (cut.start - 1, cut.start - 3)
-        if not 0 <= inside < sizes[axis]:
-            return False
-        faces = (array[tuple(within(*share[:axis], at, *share[axis + 1 :]))] for at in (edge, inside))
-        near, far = (np.abs(np.asarray(face, float)).sum() for face in faces)
-        return bool(2 * near < far)
-
-    return all(share) and not any(map(fades, range(3), share)) and holds_only(array, within(*share), 0)
+    axes = _long_axes(box)
+    return len(axes) == 3 and lacks_shares(read, [box[axis].stop - box[axis].start for axis in axes])
 
 
 def has_unwritten_zeros(
@@ -161,10 +115,18 @@ def has_unwritten_zeros(
 ) -> bool:
     """With its array, a FinderOfUnwritten for a format whose writers may size the file first.
 
-    Probing a chunked array would decode it many times over, and its absent chunks tell instead.
+    Probing a chunked array would decode it many times over. If it is too large to hold, its absent chunks must tell.
     """
     box = as_slices(key)
-    return is_data(0) and (breaks_off(array, box, 0) or (not is_chunked and lacks_a_share(array, box)))
+    if not is_data(0):
+        return False
+    if breaks_off(array, box, 0):
+        return True
+    if not is_chunked:
+        return _lacks_shares(array, box)
+    shape = [cut.stop - cut.start for cut in box]
+    can_be_held = math.prod(shape) * np.dtype(array.dtype).itemsize <= _MOST_BYTES_HELD
+    return can_be_held and _lacks_shares(np.asarray(array[tuple(box)]), [slice(0, n) for n in shape])
 
 
 def is_unwritten_at(path: Any, offset: int, array: Sliceable, key: Any, is_data: Callable[[Any], bool]) -> bool:

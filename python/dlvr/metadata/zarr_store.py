@@ -9,7 +9,6 @@ import itertools
 import math
 import struct
 import sys
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import PurePosixPath
@@ -22,7 +21,7 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..pieces import Box, boxes
 from .described import LazyArray, as_slices
-from .unwritten import breaks_off, chunks_meeting, is_fill
+from .unwritten import breaks_off, chunks_meeting, has_unwritten_zeros, is_fill
 from .variable import Variable
 
 # A field is cut off at a face if it has this many values there, and this share of those that it has two layers within.
@@ -163,6 +162,8 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
         parts = (is_fill(values[part], fill) for part in chunks.values())
         return any(part[inner].all() for part in parts for inner in boxes(part.shape, hidden))
     if all(map(is_stored, chunks)):
+        if fill == 0:
+            return has_unwritten_zeros(values, key, is_data, is_chunked=True)
         return is_data(fill) and breaks_off(values, box, fill)
     has_background = any(is_fill(values[chunks[index]], fill).any() for index in filter(is_stored, chunks))
     if array.fill_value is None or not has_background:
@@ -180,21 +181,17 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
     return False
 
 
-def has_lost_chunk(array: Any) -> bool:
-    """In any of its volumes that has been begun. Of those that lack some, it judges the one that lacks the fewest."""
-    counts = [-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True)]
-    if array.ndim < 3 or math.prod(counts) > _MOST_CHUNKS_LISTED:
+def may_lack_chunks(array: Any) -> bool:
+    count = math.prod(-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True))
+    can_be_listed = count <= _MOST_CHUNKS_LISTED and not getattr(array, "shards", None)
+    return bool(array.ndim >= 3 and not (can_be_listed and array.nchunks_initialized == count))
+
+
+def has_lost_chunk(array: Any, box: Box) -> bool:
+    if all(map(_finder_of_chunks(array), dict(chunks_meeting(box, array.chunks)))):
         return False
-    if not getattr(array, "shards", None) and array.nchunks_initialized == math.prod(counts):
-        return False
-    is_stored = _finder_of_chunks(array)
-    absent = Counter(index[:-3] for index in np.ndindex(*counts) if not is_stored(index))
-    if not absent or min(absent.values()) == math.prod(counts[-3:]):
-        return False
-    first = [n * side for n, side in zip(absent.most_common()[-1][0], array.chunks, strict=False)]
     is_marked = "_ARRAY_DIMENSIONS" in array.attrs and array.fill_value != 0
-    key = *first, *(slice(0, n) for n in array.shape[-3:])
-    return _is_unwritten(array, key, lambda fill: bool(np.isfinite(fill)) and not is_marked)
+    return _is_unwritten(array, box, lambda fill: bool(np.isfinite(fill)) and not is_marked)
 
 
 def reads_unset_memory() -> bool:
@@ -221,7 +218,8 @@ def _encoding(array: Any) -> Encoding:
     marks_missing = "_ARRAY_DIMENSIONS" in marks and array.fill_value is not None
     if marks_missing and array.fill_value == 0:
         return replace(Encoding.of(marks, array.dtype), doubt=(Encoding((0,)), _ZERO_OR_NO_DATA))
-    return Encoding.of(marks, array.dtype, [array.fill_value] if marks_missing else [])
+    own = Encoding.of(marks, array.dtype)
+    return replace(own, fill_values=(*own.fill_values, float(array.fill_value))) if marks_missing else own
 
 
 def _variable(array: Any) -> Variable:

@@ -137,6 +137,16 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
   const bool follows_bare_values = has.units.empty() && has.scale == 1 && has.offset == 0 && !wanted->units.empty() &&
                                    !are_spelt_alike(dataset.units, wanted->units);
   if (has.scale != wanted->scale || has.offset != wanted->offset) {
+    // So are those that follow files which were converted, once the loader has said so.
+    const bool was_converted =
+        !has.units.empty() && !dataset.units.empty() && !are_spelt_alike(has.units, dataset.units);
+    if (was_converted && wanted->units.empty() && wanted->scale == 1 && wanted->offset == 0) {
+      if (names_units) return;
+      clash(fmt::format(
+          "units: the dataset was converted from {0} to {1}, and these values name none. If they are in {1}, state "
+          "those units. If they are in {0}, give the scale {2} and the offset {3}.",
+          has.units, dataset.units, has.scale, has.offset));
+    }
     // An offset may be left out only if it had led to the units that this file has already.
     const bool needs_no_offset = has.scale == 1 && in_other_units && are_spelt_alike(wanted->units, dataset.units);
     const bool lacks_offset = has.offset != 0 && wanted->offset == 0 && !needs_no_offset;

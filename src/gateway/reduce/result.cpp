@@ -11,9 +11,13 @@ double mean_of(const BinSums& bin) {
   return bin.low == bin.high ? bin.low : bin.values / bin.weights;
 }
 
+// Weights of both signs can give a variance that is negative by more than rounding, and so has no root.
 double deviation_of(const BinSums& bin) {
+  constexpr double kRoundingShare = 1e-13;
   if (bin.weights == 0) return NAN;
-  return bin.low == bin.high ? 0 : std::sqrt(std::max(bin.squares / bin.weights - mean_of(bin) * mean_of(bin), 0.0));
+  if (bin.low == bin.high) return 0;
+  const double square = mean_of(bin) * mean_of(bin), variance = bin.squares / bin.weights - square;
+  return variance < -kRoundingShare * square ? NAN : std::sqrt(std::max(variance, 0.0));
 }
 
 // A number, a list, or a list of rows.

@@ -78,6 +78,7 @@ void ingest(IngestOptions& options) {
     options.read.raw_shape = {options.shape[0], options.shape[1], options.shape[2]};
     options.read.raw_type = *parse_number_type(options.type);
   }
+  options.read.earlier_times = [&options] { return options.upload.earlier_times(); };
   const Series series = open_series(options.files, options.read, options.upload.threads(), options.upload.stated());
   options.upload.upload(series.found, series.found.timesteps, series.open, series.known, series.axes);
 }

@@ -109,6 +109,10 @@ Json UploadOptions::stated() const {
   return stated;
 }
 
+std::vector<double> UploadOptions::earlier_times() const {
+  return append_ ? GatewayCalls(access_.access(), {.name = name_}, 0).times() : std::vector<double>();
+}
+
 Dataset UploadOptions::describe(Dataset found, size_t count) const {
   Geometry& geometry = found.geometry;
   found.name = name_;

@@ -37,6 +37,9 @@ class UploadOptions {
   // Only for a source whose timesteps do not depend on their numbers.
   void allow_appending(CLI::App& command);
 
+  // Those of the dataset that is appended to, if there is one.
+  std::vector<double> earlier_times() const;
+
   // Creates the dataset, and saves `count` timesteps. `open` gives them, counted
   // from 0. `found` is what the source says of itself, which options override.
   // With --append, the dataset must agree with the options, and with those keys of `found` that are `known`.

@@ -133,8 +133,9 @@ Series open_series_in_python(const std::vector<std::filesystem::path>& paths, co
   for (const double fill : options.fill_values) fills.push_back(fmt::format("{}", fill));  // JSON has no NaN.
 
   const auto reader = std::make_shared<PythonReader>(paths);
-  const Json answer = reader->ask(
+  Json answer = reader->ask(
       {{"options", given}, {"fills", fills}, {"first_axis_is_time", options.first_axis_is_time}, {"stated", stated}});
+  if (answer.contains("question")) answer = reader->ask(options.earlier_times());
   const Json& found = answer.at("dataset");
   Series series{.found = dataset_from_json(found.at("name"), found), .axes = answer.at("axes")};
   for (const char* key : {"origin", "spacing"}) {

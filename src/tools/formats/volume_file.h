@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,6 +18,8 @@ struct ReadOptions {
   bool first_axis_is_time = false;  // The array has the shape (timesteps, nz, ny, nx).
   bool is_sparse = false;           // What was never written is meant to hold the fill value.
   Json assembly = Json::object();   // How to join or resample the files, by the keywords of Python's open_files.
+  // Those of the dataset that the files are appended to. It is called only if a time is in doubt.
+  std::function<std::vector<double>()> earlier_times = [] { return std::vector<double>(); };
 
   std::optional<Index3> raw_shape;  // nx, ny, nz. Makes the file raw, whatever its name.
   NumberType raw_type;

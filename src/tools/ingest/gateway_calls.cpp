@@ -123,4 +123,13 @@ std::vector<uint32_t> GatewayCalls::ready_timesteps() {
   return parse_json(call_patiently({"GET", path}), "the dataset's description").at("ready");
 }
 
+std::vector<double> GatewayCalls::times() {
+  try {
+    return parse_json(call_patiently({"GET", dataset_path()}), "the dataset's description").at("times");
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::not_found) throw;
+    return {};
+  }
+}
+
 }  // namespace dlvr

@@ -37,6 +37,7 @@ class GatewayCalls {
 
   std::vector<BlockId> saved_blocks(uint32_t timestep);  // Rising.
   std::vector<uint32_t> ready_timesteps();
+  std::vector<double> times();  // Of whichever dataset has the name. None if none does.
 
  private:
   std::string dataset_path() const { return "/v1/datasets/" + percent_encode(dataset_.name); }

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "common/base/check.h"
+#include "tools/source/absent_writers.h"
 #include "tools/source/unwritten.h"
 
 namespace dlvr {
@@ -149,7 +150,7 @@ bool StoredArray::looks_unfinished() const {
   if (has_unwritten_hole(fileno(file_.get()), header_bytes_, end, encoding().type.bytes)) return true;
   const auto read = [this](const IndexBox& part) { return stored_numbers(encoding().type, stored_bytes_of(part)); };
   const Index3 sides = in_file_order({{}, shape()}).high;
-  return std::ranges::count(encoding().fill_values, 0) == 0 && (breaks_off(sides, read) || lacks_a_share(sides, read));
+  return std::ranges::count(encoding().fill_values, 0) == 0 && (breaks_off(sides, read) || lacks_shares(sides, read));
 }
 
 }  // namespace dlvr

@@ -18,7 +18,4 @@ bool has_unwritten_hole(int file, uint64_t start, uint64_t end, int value_bytes)
 // fastest first.
 bool breaks_off(const Index3& shape, const std::function<std::vector<double>(const IndexBox&)>& read);
 
-// Whether a field that varies from cell to cell has a box of zeros just where one of its writers would have been.
-bool lacks_a_share(const Index3& shape, const std::function<std::vector<double>(const IndexBox&)>& read);
-
 }  // namespace dlvr

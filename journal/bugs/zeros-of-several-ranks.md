@@ -1,0 +1,17 @@
+# The zeros of several absent ranks loaded as values
+
+**Found by** a model testing the fixes of loading. A model that tried files preallocated by xarray found the case of NetCDF-4.
+
+**How it showed.** One rank's box of zeros was refused, but those of two neighbours were saved. So was any share in a chunked array, in an array of xarray, or of over 16 ranks a side. NetCDF-4 that had been preallocated with zeros was saved when half written.
+
+**Cause.** Each run of zeros had to be exactly one share. And HDF5 was searched only for its declared fill value, though a writer may fill it with zeros itself.
+
+**Fix.** All faces of the zeros must lie on one even division of each axis, however many shares are between them. Every reader of a format that can be sized first asks that.
+
+**What has no fix.** A sound field can have the same bytes. Zeros at both ends of a whole axis are taken for padding, and one centred box that is several shares wide on two axes for an obstacle. A timestep of nothing but zeros may be a fluid at rest. Other zeros that touch the gap hide its faces, and a field that is constant in places shows nothing.
+
+**What was rejected.** Any division at all: among the uneven ones, some fits almost any face, so every flat floor would be refused. Runs of several shares count only if a share has eight cells, and uneven ones only with three faces.
+
+**Cost.** Up to 4,096 rows of an array are read once more, and a chunked timestep of up to 512 MiB is decoded once more, in memory. Larger chunked ones are judged by their absent chunks alone. A sharp step or a row of cubes that lies on such a division needs `--sparse`.
+
+**Test.** `test_absent_writers.py`, and `test_both_commands_tell_several_absent_ranks_from_a_background`.

@@ -1,0 +1,67 @@
+"""Learns which parts of its stores and files an array of xarray or Dask reads, by watching it being computed.
+
+Their graphs and lazy indices say so too, but in a form that changes with every release.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import sys
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from ..pieces import Box
+
+_WATCHING = threading.RLock()  # Threads that load one array must not undo each other's classes.
+
+
+class Reads:
+    """What was asked of an array of Zarr, or of xarray's wrapper around a stored one."""
+
+    def __init__(self, source: Any) -> None:
+        self.source = source
+        self.keys: list[Any] = []
+
+    def boxes(self) -> list[Box]:
+        """For each volume that was read, the least box around those reads."""
+        corners: dict[tuple[int, ...], list[list[int]]] = {}
+        for key in self.keys:
+            cuts = list(itertools.takewhile(lambda cut: cut is not ..., np.index_exp[getattr(key, "tuple", key)]))
+            cuts += [slice(None)] * len(self.source.shape)
+            along = [np.unique(np.arange(n)[cut]).tolist() for n, cut in zip(self.source.shape, cuts, strict=False)]
+            for volume in itertools.product(*along[:-3]) if all(along) else ():
+                corners.setdefault(volume, []).extend([some[end] for some in along[-3:]] for end in (0, -1))
+        return [
+            tuple(slice(min(ends), max(ends) + 1) for ends in (*zip(volume), *zip(*found, strict=True)))
+            for volume, found in corners.items()
+        ]
+
+
+@contextlib.contextmanager
+def _noted_in(reads: Reads) -> Iterator[None]:
+    def read(source: Any, key: Any) -> Any:
+        reads.keys.append(key)
+        return kind.__getitem__(source, key)
+
+    kind = type(reads.source)
+    watched = type(kind.__name__, (kind,), {"__slots__": (), "__module__": kind.__module__, "__getitem__": read})
+    object.__setattr__(reads.source, "__class__", watched)  # Some are frozen.
+    try:
+        yield
+    finally:
+        object.__setattr__(reads.source, "__class__", kind)
+
+
+@contextlib.contextmanager
+def watching(sources: list[Reads]) -> Iterator[None]:
+    """Meanwhile, Dask computes in this process."""
+    with _WATCHING, contextlib.ExitStack() as stack:
+        if dask := sys.modules.get("dask"):
+            stack.enter_context(dask.config.set(scheduler="threads"))
+        for reads in sources:
+            stack.enter_context(_noted_in(reads))
+        yield
