@@ -8,4 +8,4 @@
 
 **Fix.** The gateway catches up before it concludes anything from missing pages. A count of fills no longer begins a recovery.
 
-**Test.** None. Neither was reproduced for the fix.
+**Test.** `RepeatedFills.ANoteThatCountsOneTwiceIsNoSignOfALoss`. The race with a deletion was not reproduced.
