@@ -104,6 +104,22 @@ TEST(ValueHistogram, WildVoxelsDoNotDecideThePercentilesOfOldSummaries) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(top, 8), "top");
 }
 
+TEST(ValueHistogram, EmptyBandsShowTheWildVoxelsOfOldSummaries) {
+  for (const int block : {16, 32, 64}) {
+    for (const float wild : {1e4f, 1e9f, -1e6f}) {
+      const auto field = [&](int x, int y, int z) {
+        return x % 32 == 2 && y % 32 == 9 && z % 32 == 5 ? wild : 4 + wave(x, y, z);
+      };
+      const Geometry geometry{kGeometry.shape, block};
+      auto summaries = summarize_field(geometry, field);
+      for (Summary& summary : summaries) summary.outliers = {};
+      const ValueHistogram histogram(geometry, summaries);
+      EXPECT_LT(histogram.quantile(0.9995), 25) << block << " " << wild;
+      EXPECT_GT(histogram.quantile(0.0005), -25) << block << " " << wild;
+    }
+  }
+}
+
 TEST(ValueHistogram, WildVoxelsOnEmptySpaceDoNotHideAnObject) {
   const auto field = [](int x, int y, int z) {
     return x % 32 == 5 && y % 32 == 9 && z % 16 == 2 ? 1e9f : x < 40 ? 4 + wave(x, y, z) : 0;
