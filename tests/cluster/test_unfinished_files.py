@@ -191,3 +191,5 @@ def test_a_mapped_file_that_changes_never_becomes_ready(cluster, tmp_path):
         assert "has changed" in loader.stderr.read()
     assert loader.returncode == 2
     assert not cluster.call("GET", "/v1/datasets/run").json().get("ready")
+    assert cluster.run("recover", check=False).returncode == 3, "it warns of the timestep"
+    assert not cluster.call("GET", "/v1/datasets/run").json().get("ready")

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
 #include "common/protocol/convert.h"
+#include "tools/ingest/packing.h"
 
 namespace dlvr {
 namespace {
@@ -24,6 +26,28 @@ constexpr size_t kMostOpenTimesteps = 2;
 bool needs_comparing(const wire::BlockPlacement& placement, const std::set<BlockId>& compared) {
   return placement.saved() && !(placement.lacks_copies() && compared.contains(placement.block()));
 }
+
+void hold_back_last_block(wire::IngestPlan& plan) {
+  auto& blocks = *plan.mutable_blocks();
+  const auto last = std::find_if_not(blocks.rbegin(), blocks.rend(), std::mem_fn(&wire::BlockPlacement::saved));
+  if (last != blocks.rend()) blocks.erase(std::prev(last.base()));
+}
+
+// One box of a source, as it was read once. Nothing else can be read of it.
+class HeldBox final : public VolumeSource {
+ public:
+  HeldBox(const VolumeSource& source, const IndexBox& box) : shape_(source.shape()), held_(read_voxels(source, box)) {}
+
+  Index3 shape() const override { return shape_; }
+  void read(const IndexBox& box, std::span<float> values) const override {
+    DLVR_CHECK(box == held_.box);
+    std::ranges::copy(held_.values, values.begin());
+  }
+
+ private:
+  Index3 shape_;
+  Voxels held_;
+};
 
 }  // namespace
 
@@ -65,8 +89,9 @@ void Uploader::begin_round(Timestep& timestep) {
   // Comparing takes long, and nothing is committed meanwhile, so it waits for the earlier timesteps.
   const bool may_compare = &timestep == &open_.front();
   while (!timestep.is_sending && !timestep.unsaved.empty() && (may_compare || !timestep.awaits_comparing)) {
+    if (timestep.unsaved.size() == 1 && !timestep.last_voxels) clear_last_block(timestep);
     const std::vector<BlockId> wanted(timestep.unsaved.begin(), timestep.unsaved.end());
-    const wire::IngestPlan plan = gateway_.plan(timestep.progress.timestep, wanted, timestep.avoid);
+    wire::IngestPlan plan = gateway_.plan(timestep.progress.timestep, wanted, timestep.avoid);
     timestep.awaits_comparing = std::ranges::any_of(plan.blocks(), [&](const wire::BlockPlacement& placement) {
       return needs_comparing(placement, timestep.compared);
     });
@@ -87,7 +112,9 @@ void Uploader::begin_round(Timestep& timestep) {
     }
     timestep.renew_at = Clock::now() + kRenewalInterval;
     timestep.is_sending = true;
-    sender_.begin_round(timestep.progress.timestep, timestep.source, plan);
+    if (wanted.size() > 1) hold_back_last_block(plan);
+    sender_.begin_round(timestep.progress.timestep, timestep.last_voxels ? timestep.last_voxels : timestep.source,
+                        plan);
   }
 }
 
@@ -111,21 +138,12 @@ void Uploader::take_news() {
   }
   for (Timestep& timestep : open_) {
     const uint32_t number = timestep.progress.timestep;
-    std::vector<wire::StoredBlock>& arrived = news.stored[number];
-    for (const wire::StoredBlock& block : arrived) {
-      const Fingerprint first = timestep.as_read.emplace(block.block(), block.fingerprint()).first->second;
-      if (first != block.fingerprint()) throw Comparer::changed(number);
-    }
-    const auto last = std::ranges::find(arrived, blocks_.back(), &wire::StoredBlock::block);
-    if (last != arrived.end()) {
-      timestep.last = std::move(*last);
-      arrived.erase(last);
-    }
-    const std::span stored(arrived);
+    const std::span stored(news.stored[number]);
+    for (const wire::StoredBlock& block : stored) note_as_read(timestep, block.block(), block.fingerprint());
     for (size_t done = 0; done < stored.size(); done += kMostBlocksPerCommit) {
       commit(timestep, stored.subspan(done, std::min(kMostBlocksPerCommit, stored.size() - done)));
     }
-    if (news.ended.contains(number)) end_round(timestep);
+    if (news.ended.contains(number)) timestep.is_sending = false;
   }
   renew_grants();
   observer_.on_progress(open_.front().progress);
@@ -139,22 +157,24 @@ void Uploader::renew_grants() {
   }
 }
 
-// The share's last block is recorded only when all its others are, agree with the other shares, and still read the
-// same. So a timestep in which two writers' arrays have met, or two states of one file, never becomes ready.
-void Uploader::end_round(Timestep& timestep) {
-  timestep.is_sending = false;
-  const std::optional<wire::StoredBlock> last = std::exchange(timestep.last, std::nullopt);
-  if (!last) return;
+// The share's last block is sent only when all its others are saved, agree with the other shares, and still read the
+// same. So a timestep in which two writers' arrays have met, or two states of one file, never becomes ready. To hold
+// back only its record would not do, since a recovery records what it finds on the holders.
+void Uploader::clear_last_block(Timestep& timestep) {
   const uint32_t number = timestep.progress.timestep;
-  if (timestep.unsaved.size() > 1) {
-    for (const HolderId holder : last->replicas()) sender_.note_early_copy(number, last->block(), holder);
-    return;
-  }
-  if (!timestep.source->is_formula() && !std::exchange(timestep.is_read_again, true)) {
+  const Clump last{*timestep.unsaved.begin()};
+  const auto voxels = std::make_shared<HeldBox>(*timestep.source, upload_box(geometry(), last));
+  note_as_read(timestep, last[0], fingerprints_of(*voxels, geometry(), last)[0]);
+  if (!timestep.source->is_formula()) {
     comparer_->require_unchanged(number, *timestep.source, timestep.as_read, [this] { renew_grants(); });
   }
   if (share_.count > 1) comparer_->compare_others(number, *timestep.source);
-  commit(timestep, {&*last, 1});
+  timestep.last_voxels = voxels;
+}
+
+void Uploader::note_as_read(Timestep& timestep, BlockId block, Fingerprint fingerprint) {
+  if (timestep.as_read.emplace(block, fingerprint).first->second != fingerprint)
+    throw Comparer::changed(timestep.progress.timestep);
 }
 
 void Uploader::commit(Timestep& timestep, std::span<const wire::StoredBlock> blocks) {

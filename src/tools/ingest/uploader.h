@@ -53,11 +53,10 @@ class Uploader {
     std::set<BlockId> compared;  // With the source.
     std::map<BlockId, Fingerprint> as_read;
     std::set<HolderId> avoid;
-    std::optional<wire::StoredBlock> last;  // The share's last block, from when it is stored until its round ends.
+    std::shared_ptr<const VolumeSource> last_voxels;  // Those of its last unsaved block, once that may be sent.
     size_t unsaved_at_last_round = SIZE_MAX, avoided_at_last_round = 0;
     int fruitless_rounds = 0;
     bool is_sending = false;
-    bool is_read_again = false;
     bool awaits_comparing = false;
     Time renew_at;
   };
@@ -68,7 +67,8 @@ class Uploader {
   void compare_saved(Timestep& timestep, const wire::IngestPlan& plan);
   void take_news();
   void renew_grants();
-  void end_round(Timestep& timestep);
+  void clear_last_block(Timestep& timestep);
+  static void note_as_read(Timestep& timestep, BlockId block, Fingerprint fingerprint);
   void commit(Timestep& timestep, std::span<const wire::StoredBlock> blocks);
 
   GatewayCalls& gateway_;
