@@ -90,6 +90,24 @@ def test_the_last_ranks_are_not_missed_while_their_files_lie_beside(name):
     assert whole(*joined(files)).shape == (5, 4, 9)
 
 
+def test_athenas_first_rank_is_not_taken_for_the_whole():
+    for n in range(3):
+        Path(f"id{n}").mkdir()
+    files = ranks(["id0/run.7.h5", "id1/run-id1.7.h5", "id2/run-id2.7.h5"])
+    ranks(["id0/run.8.h5", "id1/run-id1.8.h5"])
+    with pytest.raises(BadVolume, match=r"run-id1\.7\.h5 is named like"):
+        joined(files[:1])
+    assert whole(*joined(files)).shape == (5, 4, 9)
+
+
+def test_the_offsets_show_that_the_first_rank_is_gone():
+    first, *files = ranks(["rank0", "rank1", "rank2"])
+    Path(first).unlink()
+    with pytest.raises(BadVolume, match=r"offset \[3, 0, 0\].*--origin"):
+        joined(files)
+    assert whole(*joined(files, origin=(3, 0, 0))).shape == (5, 4, 6)
+
+
 @pytest.mark.parametrize(("numbers", "stated"), [((1, 5), {}), ((1, 3, 5, 7), {}), ((4, 5, 9), {"dims": [9, 4, 5]})])
 def test_ranks_may_be_numbered_with_gaps(numbers, stated):
     assert whole(*joined(ranks([f"rank{n}" for n in numbers], **stated))).shape == (5, 4, 3 * len(numbers))

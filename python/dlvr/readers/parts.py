@@ -8,6 +8,7 @@ import os
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -128,7 +129,7 @@ def _files_of_all_ranks(paths: Sequence[str]) -> set[str]:
     for word in _RANK, _PIECE:
         numbers = {path: found[-1] for path in paths if (found := word.findall(path))}
         if len(set(numbers.values())) == len(paths):
-            return set().union(*map(_files_matching, {_around(word, *named) for named in numbers.items()}))
+            return set().union(*(_files_matching(word, it) for it in {_around(word, *it) for it in numbers.items()}))
     return set()
 
 
@@ -137,7 +138,17 @@ def _around(word: re.Pattern[str], path: str, number: str) -> tuple[str, ...]:
     return tuple(word.sub(lambda it: it[0].removesuffix(number) + "\0" if it[1] == number else it[0], path).split("\0"))
 
 
-def _files_matching(around_numbers: Sequence[str]) -> set[str]:
+def _files_matching(word: re.Pattern[str], around_numbers: Sequence[str]) -> set[str]:
+    """Where only its folder names the rank, the others' files may too: Athena has id0/a.vtk and id1/a-id1.vtk."""
+    rest, slash, name = around_numbers[-1].rpartition(os.sep)
+    if slash:
+        rank = re.compile(f"[-_.]?{word.pattern}", word.flags)
+        files = (file for folder in _paths_matching([*around_numbers[:-1], rest]) for file in Path(folder).glob("*"))
+        return {str(file) for file in files if name in (file.name, rank.sub("", file.name))}
+    return _paths_matching(around_numbers)
+
+
+def _paths_matching(around_numbers: Sequence[str]) -> set[str]:
     pattern = re.compile(r"\d+".join(map(re.escape, around_numbers)))
     return set(filter(pattern.fullmatch, glob.glob("[0-9]*".join(map(glob.escape, around_numbers)))))
 
@@ -153,6 +164,16 @@ def _require_every_rank(parts: Sequence[Volume], all_paths: set[str]) -> None:
         )
     if others := _files_of_all_ranks([os.path.abspath(part.path) for part in parts if part.path]) - all_paths:
         raise BadVolume(f"{min(others)} is named like the parts beside {parts[0].name}, but is not among them. {cure}")
+
+
+def _require_first_cell(parts: Sequence[Volume], offsets: str, ghost_cells: int) -> None:
+    """Cells may be counted from 1, and after the ghost cells."""
+    least = np.min([part.source.triples[offsets] for part in parts], axis=0)
+    if least.max() > 1 + ghost_cells:
+        raise BadVolume(
+            f"the parts beside {parts[0].name} begin only at the offset {least.tolist()}. Give them all, or to load "
+            "just these, their low corner with --origin, or origin=."
+        )
 
 
 def _joined(parts: Sequence[Volume], layout: Layout, all_paths: set[str]) -> Described:
@@ -221,4 +242,6 @@ def joined_moments(parts: Sequence[Volume], layout: Layout, options: dict[str, A
                 f"{firsts[0]} and {firsts[1]} state other times, and their moments lie at other offsets. Give every "
                 "part of each moment, or if they are of one, give join_parts its time=."
             )
+        if not parts[0].sparse and options.get("origin") is None:
+            _require_first_cell(parts, name, layout.ghost_cells)
     return volumes

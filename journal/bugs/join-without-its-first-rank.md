@@ -1,0 +1,13 @@
+# A join of only the first rank, or without it, was saved as the whole
+
+**Found by** a model testing the clients.
+
+**How it showed.** The manual's command for Athena matched only `id0/run.0000.vtk`, and loaded a quarter of the run. Slabs at the offsets 8, 16 and 24 were saved from 0 on.
+
+**Cause.** Athena adds the rank to the names of all files but the first, so none seemed to be left out. The least offset was taken away, whatever it was.
+
+**Fix.** Files in other ranks' folders count with or without the rank in their names. Offsets that begin beyond the first cell need `--origin`.
+
+**Cost.** The ranks' folders are listed for each moment. A sound run whose offsets count ghost cells that it does not store needs `--origin` too.
+
+**Test.** `test_athenas_first_rank_is_not_taken_for_the_whole` and `test_the_offsets_show_that_the_first_rank_is_gone`.
