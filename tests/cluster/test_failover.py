@@ -44,7 +44,7 @@ def strike(cluster: Cluster, fault: str) -> None:
         cluster.gateways[0].pause()
 
 
-def struck_midway(cluster: Cluster, fault: str, ask: Callable[[], T]) -> T:
+def struck_midway(cluster: Cluster, fault: str, ask: Callable[[], T], returns_at_once: bool = False) -> T:
     """Until the fault, the holders are too slow to finish a frame."""
 
     def ordered() -> float:
@@ -54,6 +54,8 @@ def struck_midway(cluster: Cluster, fault: str, ask: Callable[[], T]) -> T:
     before = ordered()
     with ThreadPoolExecutor() as pool:
         answer = pool.submit(ask)
+        if returns_at_once:  # A viewer also orders work by itself, to improve the view that it still shows.
+            answer.result()
         wait_for(lambda: ordered() > before, "the frame's work", pause_s=0.005)
         strike(cluster, fault)
         slow_holders(cluster, 1)
@@ -99,7 +101,7 @@ def test_the_viewer(cluster: Cluster, fault: str, tmp_path: Path) -> None:
     try:
         browser.sign_in(f"{cluster.gateways[0].url}/#dataset=nova&limit_ms={LIMIT_MS}", cluster.token)
         before = browser.wait_for_frame()
-        struck_midway(cluster, fault, browser["from-z"].click)
+        struck_midway(cluster, fault, browser["from-z"].click, returns_at_once=True)
         after = browser.wait_for_frame(before["seq"])
     finally:
         errors = browser.close()
