@@ -43,6 +43,7 @@ paths:
                   request: {$ref: "#/components/schemas/Request"}
                   shorthand: {$ref: "#/components/schemas/Request"}
                   data: {type: string, description: As in the manifest of a frame drawn now. Absent with for_timesteps.}
+                  timestep_from_memory: {type: boolean, description: As in a manifest.}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/colormaps:
     get:
@@ -695,6 +696,9 @@ components:
         data: {type: string, description: Identifies the timestep's voxels and where they lie.}
         dataset_id: {type: string, description: The id of the dataset that it was drawn from.}
         colour_dataset_id: {type: string, description: The same of the one that it is coloured by.}
+        timestep_from_memory:
+          type: boolean
+          description: None was named, and the catalog did not say in time whether an earlier one is ready.
         seq: {type: integer}
         final: {type: boolean}
         blocks:

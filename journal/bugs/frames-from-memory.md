@@ -11,7 +11,8 @@ And a frame that named no timestep got timestep 1, though timestep 0 had been co
 with `from_memory`, which clients take to another gateway. If only finer levels are missing, the frame keeps its whole, coarser picture, limited by `gateway`.
 
 **What failed.** A default timestep other than 0 was chosen only after catching up. A model testing the storage then had all 15 such frames refused with a healthy catalog 70 ms away, and all 16 with one that was down, where frames are promised.
-A gateway cannot tell a catalog that is down from one that only it cannot reach. So this was undone: the frame shows a ready timestep, and its manifest says which.
+A gateway cannot tell a catalog that is down from one that only it cannot reach. So this was undone.
+Such a frame now gives the catalog a tenth of its limit, and 80 ms at most. If that is not enough it is still drawn, its manifest has `timestep_from_memory`, and the clients warn.
 
 **Wrong guess.** That holders must first learn to tell a moved copy from a lost one, since frames are promised when holders and catalog are both lost. But a lost holder does not answer, and one that gave a copy up does.
 
@@ -19,4 +20,4 @@ A gateway cannot tell a catalog that is down from one that only it cannot reach.
 
 **Still open.** If all three former holders of a block are down, say drained and switched off, the frame has a hole and names them. Nothing tells that from the loss for which a frame is promised.
 
-**Tests.** `test_frames_from_memory.py`, of which `test_the_first_ready_timestep_is_not_taken_from_memory` is expected to fail.
+**Tests.** `test_frames_from_memory.py`

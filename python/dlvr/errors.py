@@ -62,7 +62,7 @@ class MissingBlocksWarning(UserWarning):
 
 
 class FromMemoryWarning(UserWarning):
-    """No gateway reaches the catalog, or it is recovering, so a list or a description may lack the latest changes."""
+    """No gateway reaches the catalog, or it is recovering, so an answer may lack the latest changes."""
 
 
 class OtherDataWarning(UserWarning):

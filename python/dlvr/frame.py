@@ -18,7 +18,7 @@ import numpy.typing as npt
 from PIL import Image
 
 from .drafts import replacing
-from .errors import DlvrError, MissingBlocksWarning, NotFullDetail, OtherDataWarning
+from .errors import DlvrError, FromMemoryWarning, MissingBlocksWarning, NotFullDetail, OtherDataWarning
 
 Json = dict[str, Any]
 
@@ -190,6 +190,9 @@ def vetted(frame: Frame, asked: str | Json | Frame) -> Frame:
         warn_of_other_data(frame.manifest, asked, stacklevel=4)
     if frame.final and frame.request.get("full_detail") and not frame.is_full_detail:
         raise NotFullDetail(frame)
+    if frame.final and frame.manifest.get("timestep_from_memory"):
+        message = f"the catalog did not say in time whether a timestep before {frame.request['timestep']} is ready"
+        warnings.warn(message, FromMemoryWarning, stacklevel=3)
     if MISSING in frame.levels:
         # Python shows equal warnings only once, and every frame with holes needs its own.
         message = f"the picture has holes: {frame.describe_levels()} (frame {zlib.crc32(frame.png):08x})"

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import numpy as np
-import pytest
 
 import dlvr
 from catalog_link import catalog_link
@@ -44,8 +43,7 @@ def test_a_frame_from_remembered_places_blames_no_healthy_holder(start_cluster: 
             assert -1 not in list(client.progressive(plain | {"width": 96}))[-1].manifest["blocks"]["level"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="frames must go on while the catalog is down")
-def test_the_first_ready_timestep_is_not_taken_from_memory(start_cluster: StartCluster) -> None:
+def test_a_first_ready_timestep_from_memory_says_so(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3, gateways=2)
 
     def save(timestep: int) -> None:
@@ -55,7 +53,11 @@ def test_the_first_ready_timestep_is_not_taken_from_memory(start_cluster: StartC
     def drawn(**more: int) -> int | str:
         request = {"dataset": "run", "width": 32, "limit_ms": 20_000} | more
         answer = cluster.call("POST", "/v1/frames", request, gateway=CUT)
-        return manifest_of(answer.body)["request"]["timestep"] if answer.status == 200 else answer.json()["reason"]
+        if answer.status != 200:
+            return answer.json()["reason"]
+        manifest = manifest_of(answer.body)
+        timestep = manifest["request"]["timestep"]
+        return f"{timestep}, from memory" if manifest.get("timestep_from_memory") else timestep
 
     with catalog_link(cluster, cluster.gateways[CUT]) as link:
         assert cluster.call("PUT", "/v1/datasets/run", {"shape": [16] * 3, "block": 16, "timesteps": 2}).status == 200
@@ -64,5 +66,7 @@ def test_the_first_ready_timestep_is_not_taken_from_memory(start_cluster: StartC
         link.clear()
         save(0)
         wait_for(lambda: drawn(timestep=1) == 1, "the timestep that is named")
-        if wait_for(lambda: {drawn()} - {"no_time"}, "an answer") == {1}:
-            pytest.fail("timestep 0 is the first")
+        assert wait_for(lambda: {drawn()} - {"no_time"}, "an answer") == {"1, from memory"}
+        assert cluster.call("POST", "/v1/resolve", {"dataset": "run"}, gateway=CUT).json()["timestep_from_memory"]
+        link.set()
+        wait_for(lambda: drawn() == 0, "the first timestep")

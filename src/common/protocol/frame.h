@@ -30,6 +30,8 @@ struct FrameRequest {
   std::string data;
   std::string dataset_id;  // As in its dataset's description. Empty likewise.
   std::string colour_dataset_id;
+  // None was named, and the catalog could not be asked whether an earlier one has become ready.
+  bool timestep_from_memory = false;
 
   bool needs_every_ray() const { return every_ray || full_detail; }
 };

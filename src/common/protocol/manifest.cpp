@@ -123,6 +123,7 @@ std::string json_of_request(const FrameRequest& request, std::optional<int64_t> 
   if (!request.data.empty()) text += R"(,"data":)" + dump(request.data);
   if (!request.dataset_id.empty()) text += R"(,"dataset_id":)" + dump(request.dataset_id);
   if (!request.colour_dataset_id.empty()) text += R"(,"colour_dataset_id":)" + dump(request.colour_dataset_id);
+  if (request.timestep_from_memory) text += R"(,"timestep_from_memory":true)";
   if (seq) text += R"(,"seq":)" + std::to_string(*seq);
   return text;
 }
@@ -162,6 +163,7 @@ Manifest manifest_from_json(const Json& json) {
   if (const auto shorthand = field.find("shorthand")) manifest.request.shorthand = dump(shorthand->json());
   if (const auto data = field.find("data")) manifest.request.data = data->text();
   if (const auto id = field.find("dataset_id")) manifest.request.dataset_id = id->text();
+  manifest.request.timestep_from_memory = field.find("timestep_from_memory").has_value();
   if (const auto seq = field.find("seq")) manifest.seq = seq->integer(INT64_MIN, INT64_MAX);
   manifest.final = field["final"].boolean();
   if (const auto rays = field.find("rays"))

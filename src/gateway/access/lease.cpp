@@ -32,11 +32,11 @@ LeaseState::Inputs Lease::inputs() const {
           session_.last_read_on_record()};
 }
 
-Async<> Lease::require() const {
+Async<> Lease::require(Time due) const {
   // Counted in turns, so that a stall of this process uses up none of the wait.
   for (int64_t turns_left = kLongestHold / kLapsedTick; !is_valid(); --turns_left) {
     if (session_.has_lost_catalog()) throw Etcd::restored();
-    if (turns_left == 0 || !has_begun()) throw Fault(FaultKind::unavailable, kCutOff, trouble());
+    if (turns_left == 0 || !has_begun() || Clock::now() >= due) throw Fault(FaultKind::unavailable, kCutOff, trouble());
     co_await sleep_for(kLapsedTick);
   }
 }

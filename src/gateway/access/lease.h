@@ -35,7 +35,7 @@ class Lease {
 
   // Waits only if it has lapsed. Throws an unavailable Fault, kCutOff or Etcd::kRestored, unless it is then
   // renewed soon.
-  Async<> require() const;
+  Async<> require(Time due = Time::max()) const;
 
  private:
   LeaseState::Inputs inputs() const;

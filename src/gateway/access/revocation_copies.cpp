@@ -53,9 +53,9 @@ bool RevocationCopies::has_heard_enough() const {
          (!present.empty() && std::ranges::all_of(present, has_answered));
 }
 
-Async<> RevocationCopies::require_heard(const char* reason) {
+Async<> RevocationCopies::require_heard(const char* reason, Time due) {
   if (context_.roster.members().empty()) co_return;  // No call can reach a voxel.
-  for (const Time deadline = Clock::now() + kHearingPatience; !has_heard_enough();) {
+  for (const Time deadline = std::min(due, Clock::now() + kHearingPatience); !has_heard_enough();) {
     if (Clock::now() >= deadline) {
       throw Fault(FaultKind::unavailable, reason,
                   "the catalog may have gone back, and too few holders have said what was revoked: start them");

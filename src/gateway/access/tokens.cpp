@@ -71,22 +71,24 @@ void Tokens::log_void_tokens() {
 
 Async<Permit> Tokens::authenticate(std::string token, CallKind kind, FindDeadline deadline) {
   const std::string hash = hash_of_token(token);
+  Time due = Time::max();
+  if (kind == CallKind::frame && (!lease_.is_valid() || catalog_.directory().recovering)) due = co_await deadline();
   if (hash == admin_hash_) {
     // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
     if (!lease_.is_valid()) std::ignore = co_await catalog_.try_catch_up(kAdminPatience);
     const Permit permit = Permit::of_admin(hash, &catalog_);
     const bool needs_holders = kind == CallKind::change || (kind != CallKind::rescue && catalog_.directory().is_lost);
-    if (!permit.is_revoked() && needs_holders) co_await copies_.require_heard("too_few_holders");
+    if (!permit.is_revoked() && needs_holders) co_await copies_.require_heard("too_few_holders", due);
     if (!permit.is_revoked() && !copies_.is_lost(hash)) co_return permit;
     throw Fault(FaultKind::unauthenticated, "bad_token", "this admin token has been replaced, and cannot be put back");
   }
-  co_await lease_.require();
+  co_await lease_.require(due);
   const bool is_known = catalog_.directory().users.contains(hash) || catalog_.directory().lost_tokens.contains(hash);
   if (!is_known && !token.empty()) {
     co_await look_up(catalog_, hash, kind, deadline);
-    co_await lease_.require();
+    co_await lease_.require(due);
   }
-  if (catalog_.directory().users.contains(hash)) co_await copies_.require_heard(kCutOff);
+  if (catalog_.directory().users.contains(hash)) co_await copies_.require_heard(kCutOff, due);
   if (catalog_.directory().void_users.contains(hash)) {
     throw Fault(FaultKind::unauthenticated, "bad_token",
                 "this token is void, since the cluster's catalog was restored or has gone back: ask for a new one");

@@ -159,10 +159,10 @@ struct DataService::Parts {
   // By the time that a refusal is due, the catalog must have begun to answer.
   Async<ReadyTimestep> known_timestep(std::string name, std::optional<uint32_t> timestep,
                                       std::optional<FrameLimit> frame) {
-    co_await lease.require();
+    co_await lease.require(frame ? frame->due : Time::max());
     if (frame) {
       co_await await_places(name, timestep, *frame);
-      co_await lease.require();
+      co_await lease.require(frame->due);
     }
     const DatasetPtr dataset = context.known_dataset(name, timestep.value_or(0));
     const Source source = source_of(*dataset, timestep);
@@ -280,6 +280,12 @@ Async<ReadyTimestep> DataService::ready_timestep(std::string name, std::optional
     if (is_denial && freshness == Freshness::from_memory) throw from_memory(fault);
     throw;
   }
+}
+
+Async<Freshness> DataService::try_catch_up(std::optional<FrameLimit> frame) {
+  Catalog& catalog = parts_->context.catalog;
+  if (!frame) return catalog.try_catch_up();
+  return catalog.try_catch_up(std::min<Duration>(kPlacesPatience, std::chrono::milliseconds(frame->limit_ms) / 10));
 }
 
 void DataService::require_combinable(DatasetId one, DatasetId other, uint32_t timestep) const {
@@ -487,8 +493,8 @@ Async<void> DataService::revoke_token(std::string user, Permit permit) {
   co_await parts_->tokens.revoke(std::move(user), std::move(permit));
 }
 
-Async<void> DataService::confirm(Permit permit) const {
-  if (!permit.token_hash().empty()) co_await parts_->lease.require();
+Async<void> DataService::confirm(Permit permit, Time due) const {
+  if (!permit.token_hash().empty()) co_await parts_->lease.require(due);
   permit.require();
 }
 

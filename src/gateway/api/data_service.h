@@ -83,6 +83,8 @@ class DataService {
   // Without a timestep, the first that is ready. For a frame, it throws NoTime rather than wait for a silent catalog.
   Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep,
                                       std::optional<FrameLimit> frame = std::nullopt);
+  // A frame gives the catalog only a small share of its limit for this.
+  Async<Freshness> try_catch_up(std::optional<FrameLimit> frame);
   // From memory. See common/protocol/combining.h.
   void require_combinable(DatasetId one, DatasetId other, uint32_t timestep) const;
   // What is still to come from the catalog of that timestep's summaries. It sends for them.
@@ -129,7 +131,7 @@ class DataService {
   Async<Listing<std::vector<User>>> users();
 
   // Throws if the token has been revoked, or if this gateway might not know of that. Never asks the catalog.
-  Async<void> confirm(Permit permit) const;
+  Async<void> confirm(Permit permit, Time due = Time::max()) const;
 
   // The public URLs, from memory.
   std::vector<std::string> gateways() const;

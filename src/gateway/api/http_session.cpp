@@ -195,7 +195,7 @@ class Exchange {
       std::string body = co_await read_body(*bytes);
       const auto parse = [&] {
         try {
-          return ParsedRequest(parse_json(body, "the request")).limit_ms();
+          return ParsedRequest(parse_json(body, "the request")).limit_ms;
         } catch (const Fault&) {
           return kDefaultLimitMs;
         }

@@ -68,7 +68,7 @@ Async<Answer> post_frame(Call& call) {
     return ParsedRequest(std::move(request));
   };
   ParsedRequest request = co_await call.off_loop(parse);
-  const FrameArrival arrival{arrival_of(request.limit_ms(), received, call.arrived), api.frames.link_bytes_per_s()};
+  const FrameArrival arrival{arrival_of(request.limit_ms, received, call.arrived), api.frames.link_bytes_per_s()};
   ResolvedRequest resolved = co_await api.resolver.resolve(call.sharer(), std::move(request), arrival);
 
   PostedFrame sink(call.caller);

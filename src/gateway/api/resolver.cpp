@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "catalog/records/catalog.h"
 #include "common/base/fault.h"
 #include "common/protocol/dataset_json.h"
 #include "common/protocol/frame_json.h"
@@ -24,7 +25,7 @@ void require_time_for(AwaitedSummaries summaries, double link_bytes_per_s, const
   if (summaries.bytes == 0) return;
   const double needed_ms = 1000 * std::max(kLimitPerTransfer * summaries.bytes / link_bytes_per_s,
                                            kLimitPerTimedRead * to_seconds(summaries.time));
-  if (needed_ms > request.limit_ms()) throw NoTime(std::min<double>(needed_ms + 1, kMaxLimitMs));
+  if (needed_ms > request.limit_ms) throw NoTime(std::min<double>(needed_ms + 1, kMaxLimitMs));
 }
 
 // Saved frames are compared by this, so it can never change. A copy of the data under another name has the same.
@@ -45,17 +46,14 @@ std::string identity_of(const ReadyTimestep& timestep) {
 ParsedRequest::ParsedRequest(Json request)
     : dataset(JsonField(request)["dataset"].text()), colours(colour_dataset(request)) {
   if (const auto stated = JsonField(request).find("timestep")) timestep = stated->integer(0, UINT32_MAX);
+  if (const auto stated = JsonField(request).find("limit_ms")) {
+    limit_ms = static_cast<int>(stated->integer(kMinLimitMs, kMaxLimitMs));
+  }
   if (timestep && !needs_geometry(request)) {
     expansion = expand(std::move(request), {}, {});
   } else {
     unexpanded = std::move(request);
   }
-}
-
-int ParsedRequest::limit_ms() const {
-  if (expansion) return expansion->request.limit_ms;
-  const auto limit = JsonField(unexpanded).find("limit_ms");
-  return limit ? static_cast<int>(limit->integer(kMinLimitMs, kMaxLimitMs)) : kDefaultLimitMs;
 }
 
 Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest request,
@@ -68,9 +66,15 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
       awaited = {awaited.bytes + more.bytes, awaited.time + more.time};
     }
     require_time_for(awaited, arrival->link_bytes_per_s, request);
-    frame = {Clock::now(), request.limit_ms(), last_wait(arrival->at, request.limit_ms())};
+    frame = {Clock::now(), request.limit_ms, last_wait(arrival->at, request.limit_ms)};
   }
   ReadyTimestep ready = co_await data_.ready_timestep(request.dataset, request.timestep, frame);
+  // Another gateway may just have completed an earlier one.
+  Freshness first_ready = Freshness::current;
+  if (!request.timestep && ready.facts->key.timestep > 0) {
+    first_ready = co_await data_.try_catch_up(frame);
+    if (first_ready == Freshness::current) ready = co_await data_.ready_timestep(request.dataset, std::nullopt, frame);
+  }
   if (request.colours) {
     ReadyTimestep colours = co_await colours_for(ready.facts->key, *request.colours, frame);
     ready.colours = std::make_shared<const ReadyTimestep>(std::move(colours));
@@ -91,6 +95,7 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
                 "camera.position is too far from the volume to aim rays at it: move it nearer, and give ortho_height "
                 "for parallel rays");
   }
+  request.expansion->request.timestep_from_memory = first_ready == Freshness::from_memory;
   request.expansion->request.data = identity_of(ready);
   request.expansion->request.dataset_id = id_text(ready.facts->key.dataset);
   if (ready.colours) request.expansion->request.colour_dataset_id = id_text(ready.colours->facts->key.dataset);

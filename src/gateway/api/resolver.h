@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/net/concurrency.h"
+#include "common/protocol/frame_json.h"
 #include "gateway/api/data_service.h"
 #include "gateway/api/user_threads.h"
 #include "gateway/look/shorthand.h"
@@ -23,11 +24,10 @@ struct ParsedRequest {
   // absent.
   explicit ParsedRequest(Json request);
 
-  int limit_ms() const;
-
   std::string dataset;
   std::optional<std::string> colours;  // The dataset that it is coloured by.
   std::optional<uint32_t> timestep;
+  int limit_ms = kDefaultLimitMs;
   std::optional<Expansion> expansion;
   Json unexpanded;  // If there is no expansion yet.
 };

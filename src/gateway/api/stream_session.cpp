@@ -137,9 +137,10 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     };
     StreamRequest message = co_await api_.threads.run(sharer, parse);
     try {
-      if (message.seq) co_await admit(*message.seq, !refusal, read);
+      const int limit_ms = message.request ? message.request->limit_ms : kDefaultLimitMs;
+      const Time arrived = arrival_of(limit_ms, received, read);
+      if (message.seq) co_await admit(*message.seq, !refusal, read, last_wait(arrived, limit_ms));
       if (message.fault) throw Fault(*message.fault);
-      const Time arrived = arrival_of(message.request->limit_ms(), received, read);
       const FrameArrival arrival{arrived, api_.frames.link_bytes_per_s()};
       ResolvedRequest resolved = co_await api_.resolver.resolve(sharer, std::move(*message.request), arrival);
       co_await writer_.await_probe(resolved.request, arrived);
@@ -149,12 +150,12 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     }
   }
 
-  Async<> admit(int64_t seq, bool counts_as_frame, Time arrived) {
+  Async<> admit(int64_t seq, bool counts_as_frame, Time arrived, Time due) {
     if (seq <= last_seq_) {
       throw Fault(FaultKind::bad_input, "bad_seq", fmt::format("seq must rise above {}", *last_seq_));
     }
     last_seq_ = seq;
-    co_await api_.data.confirm(permit_);
+    co_await api_.data.confirm(permit_, due);
     if (counts_as_frame) api_.quotas.count_frame(permit_.token_hash(), arrived);
   }
 

@@ -58,8 +58,14 @@ Json FrameReport::json() const {
 }
 
 std::string FrameReport::warning() const {
-  if (missing == 0) return "";
-  return fmt::format("warning: {} of {} visible blocks are missing, so gaps in this picture may not be physical\n",
+  std::string text;
+  if (request.timestep_from_memory) {
+    text = fmt::format("warning: the catalog did not say in time whether a timestep before {} is ready\n",
+                       request.timestep);
+  }
+  if (missing == 0) return text;
+  return text +
+         fmt::format("warning: {} of {} visible blocks are missing, so gaps in this picture may not be physical\n",
                      missing, visible);
 }
 
