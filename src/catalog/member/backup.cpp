@@ -4,11 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "catalog/member/backup_checks.h"
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
 #include "catalog/member/snapshot_check.h"
-#include "catalog/records/etcd_json.h"
-#include "catalog/records/keys.h"
 #include "common/base/fault.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
@@ -74,24 +73,6 @@ void fetch_snapshot(const NodeConfig& config, const std::string& address, const 
       is_stuck);
 }
 
-// No checksum shows a record that is absent. Throws if all other members that answer had more at that revision.
-void require_complete(const NodeConfig& config, const std::string& source, const SnapshotContents& contents) {
-  auto question = nlohmann::json::parse(etcd_json::range_request(KeyRange::under(keys::kAll)));
-  question.update({{"count_only", true}, {"revision", contents.revision}});
-  bool lacks_some = false;
-  for (const std::string& address : config.catalog.endpoints) {
-    if (address == source) continue;
-    try {
-      const nlohmann::json answer = wait_for(call_member(config, address, "/v3/kv/range", question));
-      if (std::stoull(answer.value("count", "0")) <= contents.records) return;
-      lacks_some = true;
-    } catch (const Fault&) {
-      continue;
-    }
-  }
-  if (lacks_some) throw Fault(FaultKind::unavailable, "bad_record", "its copy of the catalog lacks records");
-}
-
 // Makes etcd's folder from a snapshot, and checks the snapshot's hash as it goes.
 void unpack(const fs::path& snapshot, const CommandLine& flags) {
   CommandLine arguments = {"snapshot", "restore", snapshot};
@@ -127,14 +108,6 @@ fs::path file_to_replace(const fs::path& file) {
   return target;
 }
 
-// The earlier back-up may have what the catalog has yet to get back.
-void require_not_lost(const NodeConfig& config, const std::string& address) {
-  const auto question = nlohmann::json::parse(etcd_json::range_request({keys::kLost}));
-  if (!wait_for(call_member(config, address, "/v3/kv/range", question)).contains("kvs")) return;
-  throw Fault(FaultKind::unavailable, "recovering",
-              "the catalog is recovering from a loss, so it replaces no earlier backup: wait, or name a new file");
-}
-
 }  // namespace
 
 void back_up_catalog(const NodeConfig& config, const fs::path& file) {
@@ -151,9 +124,10 @@ void back_up_catalog(const NodeConfig& config, const fs::path& file) {
     size_t unchecked = 0;
     try {
       if (fs::exists(target)) require_not_lost(config, address);
+      const Revision last_write = last_write_elsewhere(config, address);
       fetch_snapshot(config, address, snapshot);
       const SnapshotContents contents = check_snapshot(snapshot);
-      require_complete(config, address, contents);
+      require_complete(config, address, contents, last_write);
       unchecked = contents.unchecked;
       require_restorable(snapshot, draft);
     } catch (const Fault& fault) {

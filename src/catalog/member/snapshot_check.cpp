@@ -144,7 +144,8 @@ struct Record {
 }  // namespace
 
 SnapshotContents check_snapshot(const std::filesystem::path& file) {
-  std::set<std::string> current, unchecked;
+  std::map<std::string, int64_t> current;
+  std::set<std::string> unchecked;
   uint64_t newest = 0;
   Database(file).visit_bucket("key", [&](std::string_view revision, std::string_view bytes) {
     const Record record(bytes);
@@ -154,10 +155,10 @@ SnapshotContents check_snapshot(const std::filesystem::path& file) {
     if (revision.size() > kRevisionBytes) return;
     const Integrity integrity = integrity_of(record.key, record.value);
     require_sound(integrity != Integrity::damaged && record.revision == newest);
-    if (record.key.starts_with(keys::kAll)) current.insert(record.key);
+    if (record.key.starts_with(keys::kAll)) current.emplace(record.key, newest);
     if (integrity == Integrity::unchecked) unchecked.insert(record.key);
   });
-  return {newest, current.size(), unchecked.size()};
+  return {static_cast<int64_t>(newest), std::move(current), unchecked.size()};
 }
 
 }  // namespace dlvr

@@ -4,12 +4,15 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <map>
+#include <string>
 
 namespace dlvr {
 
 struct SnapshotContents {
-  uint64_t revision = 0;
-  size_t records = 0, unchecked = 0;  // dlvr's current ones, and those that have no checksum.
+  int64_t revision = 0;
+  std::map<std::string, int64_t> records;  // dlvr's current ones, each with the revision of its last change.
+  size_t unchecked = 0;                    // Those that have no checksum.
 };
 
 // Throws a Fault if a record or the database is damaged.
