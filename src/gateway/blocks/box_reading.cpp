@@ -117,7 +117,15 @@ class BoxReader {
     require_saved(table, block);
     const auto batch = std::make_shared<Batch>();
     add_block(*batch, table, box_, block);
-    if (const auto problem = co_await try_batch(batch)) throw no_live_copy(block, *problem, places);
+    const auto problem = co_await try_batch(batch);
+    if (!problem) co_return;
+    const auto spares = co_await find_spares(context_, table.geometry(), table.key_of(block), batch->replicas);
+    if (spares) {
+      batch->replicas = *spares;
+      const auto their_problem = co_await try_batch(batch);
+      if (!their_problem) co_return;
+    }
+    throw no_live_copy(block, *problem, places);
   }
 
   void paste(const Batch& batch, const Attachment& cut) {

@@ -12,6 +12,7 @@ namespace dlvr {
 namespace {
 
 constexpr Duration kPatience = std::chrono::milliseconds(300);
+constexpr Duration kSparesPatience = std::chrono::seconds(1);
 constexpr double kPatientBytesPerSecond = 8e6;
 constexpr Duration kLongestSilence = std::chrono::seconds(5);  // Of a holder that is listed as live.
 
@@ -107,6 +108,34 @@ Fault no_live_copy(BlockId block, const std::string& problem, Freshness places) 
   return places == Freshness::current ? fault : from_memory(fault);
 }
 
+Async<std::optional<Replicas>> find_spares(Context& context, Geometry geometry, BlockKey key, Replicas homes) {
+  struct Search {
+    static Async<> ask(std::shared_ptr<Search> self, Roster& roster, HolderId holder, Geometry geometry) {
+      const std::set<BlockId> lacking = co_await roster.lacking(holder, geometry, self->block);
+      if (lacking.empty()) self->found.push_back(holder);
+      if (--self->unanswered == 0) self->ended.notify_all();
+    }
+
+    wire::BlockSet block;
+    std::vector<HolderId> found;
+    size_t unanswered = 0;
+    Signal ended;
+  };
+  const auto search = std::make_shared<Search>();
+  add_key(search->block, key);
+  for (const auto& [id, member] : context.roster.members()) {
+    if (!member.is_live() || is_home(homes, id)) continue;
+    ++search->unanswered;
+    spawn(context.node.loop(), Search::ask(search, context.roster, id, geometry));
+  }
+  if (search->unanswered > 0) co_await search->ended.wait(Clock::now() + kSparesPatience);
+  if (search->found.empty()) co_return std::nullopt;
+  Replicas spares;
+  search->found.resize(kCopies, kNoHolder);
+  std::ranges::copy(search->found, spares.begin());
+  co_return spares;
+}
+
 Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
   SavedBlock saved = co_await look_up(context, dataset, timestep, block);
   while (true) {
@@ -120,7 +149,15 @@ Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t tim
     const Replicas tried = saved.replicas;
     const Freshness places = co_await context.catalog.catch_up_unless_down();
     saved = co_await look_up(context, dataset, timestep, block);
-    if (saved.replicas == tried) throw no_live_copy(block, problem, places);
+    if (saved.replicas != tried) continue;
+    const auto spares = co_await find_spares(context, dataset->description.geometry, saved.key, tried);
+    if (!spares) throw no_live_copy(block, problem, places);
+    saved.replicas = *spares;
+    try {
+      co_return co_await read_from_any(context, dataset->description.geometry, saved);
+    } catch (const Fault&) {
+      throw no_live_copy(block, problem, places);
+    }
   }
 }
 

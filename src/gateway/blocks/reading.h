@@ -10,6 +10,10 @@ namespace dlvr {
 // A block may have moved from the places that are only remembered, so those prove nothing.
 Fault no_live_copy(BlockId block, const std::string& problem, Freshness places);
 
+// Up to three other holders that say they have the block, and then kNoHolder. Repair may have yet to record their
+// copies. Nothing if none says so soon.
+Async<std::optional<Replicas>> find_spares(Context& context, Geometry geometry, BlockKey key, Replicas homes);
+
 // The block's own level-0 voxels, checked against its fingerprint. Throws a not_found Fault if it is not saved.
 Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block);
 
