@@ -31,13 +31,13 @@ class SharedUplink {
     }
   }
 
-  // `others_share` of the uplink goes to frames, whose results come in bursts, and do not yield.
-  Figures run(Duration length, double others_share = 0) {
+  // `others_share` of the uplink goes to frames, whose results do not yield.
+  Figures run(Duration length, double others_share = 0, bool in_bursts = true) {
     Duration waits{};
     const int64_t acked_before = acked_bytes_;
     for (const Time end = now_ + length; now_ < end; now_ += kStep) {
-      if (std::bernoulli_distribution(others_share * kStep / kBurst)(random_)) burst_left_ += kBurst;
-      free_at_ = std::max(free_at_, now_);
+      if (in_bursts && std::bernoulli_distribution(others_share * kStep / kBurst)(random_)) burst_left_ += kBurst;
+      free_at_ = std::max(free_at_, now_) + from_seconds(in_bursts ? 0 : others_share * to_seconds(kStep));
       if (burst_left_ > 0ms && free_at_ < now_ + kLongestOwnQueue) {
         burst_left_ -= 2 * kStep;
         free_at_ += 2 * kStep;
@@ -124,6 +124,17 @@ TEST_P(ScavengersAt, TakeMostOfWhatIsLeftAndKeepTheQueueShort) {
   EXPECT_LT(beside_frames.mean_wait, 45ms);
 }
 
+TEST_P(ScavengersAt, TakeMostOfWhatSteadyTrafficLeaves) {
+  const Site& site = GetParam();
+  SharedUplink uplink(site.mbit_s * 125e3, site.nodes, site.copies_each, site.copy_bytes, site.round_trip);
+  uplink.run(2s, 0, false);
+  for (const double others_share : {0.0, 0.5, 0.0}) {
+    const SharedUplink::Figures figures = uplink.run(30s, others_share, false);
+    EXPECT_GT(figures.share_of_uplink, 0.7 * (1 - others_share));
+    EXPECT_LT(figures.mean_wait, 30ms);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Sites, ScavengersAt,
                          testing::Values(Site{40, 10, 8, 600'000, 1ms}, Site{40, 10, 8, 600'000, 40ms},
                                          Site{1000, 100, 3, 30'000'000, 40ms}, Site{100, 1, 3, 30'000'000, 40ms},
@@ -133,6 +144,7 @@ INSTANTIATE_TEST_SUITE_P(Sites, ScavengersAt,
 TEST(Scavenger, KeepsATrickleWhileOthersFillThePath) {
   SharedUplink uplink(12.5e6, 1, 3, 30'000'000);
   EXPECT_GT(uplink.run(20s, 2).share_of_uplink, 0.004);
+  EXPECT_GT(SharedUplink(12.5e6, 1, 3, 30'000'000).run(20s, 0.995, false).share_of_uplink, 0.004);
 }
 
 TEST(Scavenger, APeerThatIsCutOffGetsNoMoreAndSlowsNoOther) {
