@@ -28,6 +28,7 @@
 #include "gateway/repair/absence_recorder.h"
 #include "gateway/repair/director.h"
 #include "gateway/repair/drain.h"
+#include "gateway/repair/drain_checks.h"
 #include "gateway/repair/region_director.h"
 
 namespace dlvr {
@@ -77,6 +78,14 @@ struct DataService::Parts {
         attendance(context),
         director(context),
         regions(context) {}
+
+  Async<DrainProgress> check_drain(std::string holder, Permit permit) {
+    const DrainProgress progress = co_await advance_drain(context, revocations, holder, permit);
+    if (!progress.done) co_return progress;
+    co_await revocation_copies.spread();
+    if (revocation_copies.are_kept()) co_return progress;
+    co_return DrainProgress{.remark = "waiting until most holders, in three groups, have noted that it has left"};
+  }
 
   bool is_complete(const BlockPath& path) const {
     const auto found = context.catalog.directory().datasets.find(path.dataset);
@@ -242,6 +251,7 @@ struct DataService::Parts {
   Recovery recovery;
   AbsenceRecorder attendance;
   Director director;
+  DrainChecks drain_checks;
   RegionDirector regions;
 };
 
@@ -524,11 +534,8 @@ Async<void> DataService::drain(std::string holder, bool draining, Permit permit)
   co_await set_draining(parts_->context.catalog, std::move(holder), draining, std::move(permit));
 }
 Async<DrainProgress> DataService::check_drain(std::string holder, Permit permit) {
-  const DrainProgress progress = co_await advance_drain(parts_->context, parts_->revocations, holder, permit);
-  if (!progress.done) co_return progress;
-  co_await parts_->revocation_copies.spread();
-  if (parts_->revocation_copies.are_kept()) co_return progress;
-  co_return DrainProgress{.remark = "waiting until most holders, in three groups, have noted that it has left"};
+  Async<DrainProgress> check = parts_->check_drain(holder, std::move(permit));
+  return parts_->drain_checks.answer(std::move(holder), std::move(check));
 }
 Async<bool> DataService::revoke_holder(std::string holder, Permit permit) {
   require_no_member(parts_->context, holder);
