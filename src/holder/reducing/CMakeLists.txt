@@ -1,4 +1,4 @@
-dlvr_folder(reducing USES packing reduction store LINKS hwy::hwy)
+dlvr_folder(reducing USES lending packing reduction store LINKS hwy::hwy)
 # A fused multiply and add rounds otherwise, and not every holder has one. The kernels keep their sums in arrays of
 # vectors, which rules out the targets whose vectors have no fixed size.
 target_compile_options(dlvr_reducing PRIVATE -ffp-contract=off)

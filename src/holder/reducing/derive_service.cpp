@@ -4,6 +4,7 @@
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
+#include "common/volume/cut_levels.h"
 #include "holder/reducing/evaluator.h"
 #include "holder/reducing/peer_cut.h"
 #include "holder/store/answers.h"
@@ -18,6 +19,16 @@ constexpr int kMostEdge = 512;  // In voxels.
 
 // The inputs are in memory for so many planes at a time.
 constexpr int kSlabPlanes = 80;
+constexpr size_t kFewestPlanes = 32;  // Or most tiles would be decoded twice.
+
+std::vector<LevelBox> slabs_of(const LevelBox& box, int planes) {
+  std::vector<LevelBox> slabs;
+  for (LevelBox slab = box; slab.voxels.low[2] < box.voxels.high[2]; slab.voxels.low[2] += planes) {
+    slab.voxels.high[2] = std::min(slab.voxels.low[2] + planes, box.voxels.high[2]);
+    slabs.push_back(slab);
+  }
+  return slabs;
+}
 
 class Derivation {
  public:
@@ -43,40 +54,52 @@ class Derivation {
 
   size_t memory_bytes() const { return (2 + own_.size()) * box_.bytes(); }
 
-  Async<> fetch(Endpoint& endpoint, std::stop_token stop) {
+  // The parts in which the inputs are fetched. One, unless memory is short or a peer would send too much at once.
+  std::vector<LevelBox> stages(size_t room_bytes) const {
+    const size_t planes = box_.voxels.size(2), plane_bytes = memory_bytes() / planes;
+    const size_t most = largest_cut_bytes_ > kMaxBoxBytes ? kMaxBoxBytes * planes / box_.bytes() : planes;
+    return slabs_of(box_, static_cast<int>(std::min(std::max(room_bytes / plane_bytes, kFewestPlanes), most)));
+  }
+
+  Async<> fetch(Endpoint& endpoint, LevelBox stage, std::stop_token stop) {
     const std::function fetch_one = [&](size_t n) -> Async<> {
-      cuts_[n].voxels = co_await cut_from_peers(endpoint, cuts_[n].wanted, stop);
+      PeerCut& part = cuts_[n].of_stage = cuts_[n].whole;
+      part.box = stage;
+      std::erase_if(part.blocks, [&](const BlockKey& key) { return stage.part_in(geometry_, key.block).bytes() == 0; });
+      if (!part.blocks.empty()) cuts_[n].voxels = co_await cut_from_peers(endpoint, part, stop);
     };
     co_await for_each_index(cuts_.size(), kPeersAtOnce, fetch_one);
   }
 
-  // Nothing if it finds more of its own copies unreadable.
-  std::optional<wire::Derived> make(const Pace& give_way, const std::stop_token& stop) {
-    require_not_stopped(stop);
-    const Pace pace = [&] {
-      give_way();
-      require_not_stopped(stop);
-    };
-    const size_t unreadable_before = unreadable_.size();
-    std::vector<float> values(box_.voxels.count());
+  // Its result is worthless if it finds more of its own copies unreadable.
+  void work_out(const LevelBox& stage, const Pace& pace) {
+    pace();
+    values_.resize(box_.voxels.count());
     std::vector<std::vector<float>> slabs(own_.size());
-    for (LevelBox slab = box_; slab.voxels.low[2] < box_.voxels.high[2]; slab.voxels.low[2] += kSlabPlanes) {
-      slab.voxels.high[2] = std::min(slab.voxels.low[2] + kSlabPlanes, box_.voxels.high[2]);
+    for (const LevelBox& slab : slabs_of(stage, kSlabPlanes)) {
       std::vector<const float*> inputs;
       for (int input = 0; input < std::ssize(own_); ++input) {
         slabs[input].resize(slab.voxels.count());
         read(input, slab, slabs[input], pace);
         inputs.push_back(slabs[input].data());
       }
-      evaluate(order_.formula(), geometry_, slab, inputs, &values[box_.voxels.offset(slab.voxels.low)]);
+      evaluate(order_.formula(), geometry_, slab, inputs, &values_[box_.voxels.offset(slab.voxels.low)]);
       pace();
     }
-    if (unreadable_.size() > unreadable_before) return std::nullopt;
+    for (Cut& cut : cuts_) cut.voxels = {};
+  }
+
+  // `give_way` does not throw, so a write that has begun is finished.
+  wire::Derived save(const Pace& pace, const Pace& give_way) {
     BlockBatch batch(from_wire(order_.of()), geometry_);
+    batch.voxels.reserve(stored_bytes(geometry_, blocks_));
     wire::Derived made;
     for (int64_t n = 0; n < blocks_.count(); ++n) {
       pace();
-      batch.add(geometry_.block_id(blocks_.at(n)), box_.voxels, values);
+      const BlockId block = geometry_.block_id(blocks_.at(n));
+      const BlockLevels levels = cut_levels(geometry_, block, box_.voxels, values_);
+      if (n + 1 == blocks_.count()) values_ = std::vector<float>();
+      batch.add(block, levels);
       made.add_fingerprints(batch.blocks.back().fingerprint);
       made.mutable_summaries()->append(reinterpret_cast<const char*>(&batch.blocks.back().summary), sizeof(Summary));
     }
@@ -88,19 +111,23 @@ class Derivation {
  private:
   struct Cut {
     int input = 0;
-    PeerCut wanted;
+    PeerCut whole, of_stage;
     Attachment voxels;
   };
 
   // Gives the bytes that they fill of the box.
   size_t find(int input, const wire::SourcedBlocks& set) {
     PeerCut cut{geometry_, box_, {}, {set.sources().begin(), set.sources().end()}, order_.inputs(input).grant()};
-    size_t all_bytes = 0;
+    size_t all_bytes = 0, cut_bytes = 0;
     for (const BlockKey& key : from_wire(set.blocks())) {
       require_wire(key.block < geometry_.block_count(), "block");
-      all_bytes += box_.part_in(geometry_, key.block).bytes();
-      (store_.has(key) && !unreadable_.contains(key) ? own_[input] : cut.blocks).push_back(key);
+      const size_t bytes = box_.part_in(geometry_, key.block).bytes();
+      const bool is_own = store_.has(key) && !unreadable_.contains(key);
+      (is_own ? own_[input] : cut.blocks).push_back(key);
+      all_bytes += bytes;
+      if (!is_own) cut_bytes += bytes;
     }
+    largest_cut_bytes_ = std::max(largest_cut_bytes_, cut_bytes);
     if (!cut.blocks.empty()) cuts_.push_back({input, std::move(cut)});
     return all_bytes;
   }
@@ -121,8 +148,8 @@ class Derivation {
     for (const Cut& cut : cuts_) {
       if (cut.input != input) continue;
       std::span rest(reinterpret_cast<const float*>(cut.voxels.bytes().data()), cut.voxels.size() / sizeof(float));
-      for (const BlockKey& key : cut.wanted.blocks) {
-        const IndexBox part = box_.part_in(geometry_, key.block).voxels;
+      for (const BlockKey& key : cut.of_stage.blocks) {
+        const IndexBox part = cut.of_stage.box.part_in(geometry_, key.block).voxels;
         copy_overlap(part, rest, slab.voxels, values);
         rest = rest.subspan(part.count());
       }
@@ -137,12 +164,15 @@ class Derivation {
   LevelBox box_;                            // With the margin.
   std::vector<std::vector<BlockKey>> own_;  // By input.
   std::vector<Cut> cuts_;
+  size_t largest_cut_bytes_ = 0;
+  std::vector<float> values_;  // Of the box.
 };
 
 }  // namespace
 
-DeriveService::DeriveService(Node& node, Store& store, Pace pace, std::function<double()> cores)
-    : node_(node), store_(store), pace_(std::move(pace)), cores_(std::move(cores)) {
+DeriveService::DeriveService(Node& node, Store& store, MemoryLimiter& computing, Pace pace,
+                             std::function<double()> cores)
+    : node_(node), store_(store), computing_(computing), pace_(std::move(pace)), cores_(std::move(cores)) {
   node.router().serve<wire::DeriveBlocks, wire::Derived>(Role::gateway, std::bind_front(&DeriveService::derive, this));
   node.router().on<wire::StopDeriving>(
       Role::gateway, [this](const Incoming<wire::StopDeriving>& in) { calls_.stop(in.from, in.message.id()); });
@@ -151,17 +181,27 @@ DeriveService::DeriveService(Node& node, Store& store, Pace pace, std::function<
 Async<Parcel<wire::Derived>> DeriveService::derive(Incoming<wire::DeriveBlocks> call) {
   const auto stop = calls_.begin(call.from, call.message.id());
   if (!threads_) threads_.emplace(std::min(usable_cores(), kMostThreads));
+  const Pace pace = [&] {
+    pace_();
+    require_not_stopped(*stop);
+  };
   std::set<BlockKey> unreadable;
   while (true) {
     Derivation derivation(call.message, store_, unreadable);
     // One fetches while another is worked out. If all began at once, they would crowd out reads and repair, and none
     // would end before the gateway took the holder for stuck.
     const auto at_once = static_cast<size_t>(std::max(std::ceil(2 * cores_()), 1.0));
-    const std::shared_ptr<void> room = co_await memory_.take(derivation.memory_bytes(), at_once);
-    co_await derivation.fetch(node_.endpoint(), *stop);
-    const auto work = [&] { return derivation.make(pace_, *stop); };
-    std::optional<wire::Derived> made = co_await run_on(*threads_, work);
-    if (made) co_return Parcel<wire::Derived>{std::move(*made)};
+    const std::shared_ptr<void> turn = co_await turns_.take(derivation.memory_bytes(), at_once);
+    const std::shared_ptr<void> room = co_await computing_.take(derivation.memory_bytes());
+    const size_t unreadable_before = unreadable.size();
+    for (const LevelBox& stage : derivation.stages(WorkingMemory(node_.config()).computing)) {
+      co_await derivation.fetch(node_.endpoint(), stage, *stop);
+      const auto work_out = [&] { derivation.work_out(stage, pace); };
+      co_await run_on(*threads_, work_out);
+    }
+    if (unreadable.size() > unreadable_before) continue;
+    const auto save = [&] { return Parcel<wire::Derived>{derivation.save(pace, pace_)}; };
+    co_return co_await run_on(*threads_, save);
   }
 }
 

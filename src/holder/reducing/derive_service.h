@@ -5,7 +5,7 @@
 #include "common/net/stoppable_calls.h"
 #include "common/node/node.h"
 #include "common/protocol/derivation.pb.h"
-#include "holder/reducing/memory_limiter.h"
+#include "holder/store/memory_limiter.h"
 #include "holder/store/store.h"
 
 namespace dlvr {
@@ -15,16 +15,17 @@ namespace dlvr {
 class DeriveService {
  public:
   // `pace` lets frames go first. `cores` says how many the holder gets.
-  DeriveService(Node& node, Store& store, Pace pace, std::function<double()> cores);
+  DeriveService(Node& node, Store& store, MemoryLimiter& computing, Pace pace, std::function<double()> cores);
 
  private:
   Async<Parcel<wire::Derived>> derive(Incoming<wire::DeriveBlocks> call);
 
   Node& node_;
   Store& store_;
+  MemoryLimiter& computing_;
   const Pace pace_;
   const std::function<double()> cores_;
-  MemoryLimiter memory_{std::min<size_t>(256 << 20, working_bytes(node_.config()))};
+  MemoryLimiter turns_{256 << 20};
   StoppableCalls calls_;
   std::optional<asio::thread_pool> threads_;  // Most holders never need them.
 };

@@ -64,16 +64,26 @@ std::span<const BlockKey> LocalBatch::keys_of(size_t field, size_t piece) const 
   return rest.first(std::min(rest.size(), blocks_per_piece_));
 }
 
+std::optional<std::vector<const wire::Source*>> LocalBatch::sources_of(size_t field, const BlockKey& key) const {
+  const auto set = sources_.find({field, key.block});
+  if (set == sources_.end() || store_.has(key)) return std::nullopt;
+  const auto& listed = set->second->sources();
+  return std::vector<const wire::Source*>(listed.pointer_begin(), listed.pointer_end());
+}
+
+void LocalBatch::require_geometry(BlockId block, const TileSet& tiles) const {
+  const IndexBox box = stored_box(plan_.geometry, IndexBox::of(plan_.geometry.block_at(block)), plan_.box.level);
+  require_wire(tiles.index().grid().voxels() == box, "geometry");
+}
+
 std::vector<LocalBatch::Errand> LocalBatch::errands(size_t piece) const {
   std::vector<Errand> errands;
-  for (size_t field = 0; may_fetch() && field < keys_.size(); ++field) {
+  for (size_t field = 0; may_fetch() && slabs_ == 1 && field < keys_.size(); ++field) {
     for (const BlockKey& key : keys_of(field, piece)) {
-      const auto set = sources_.find({field, key.block});
-      if (set == sources_.end() || store_.has(key)) continue;
-      const auto& listed = set->second->sources();
-      const std::vector<const wire::Source*> sources(listed.pointer_begin(), listed.pointer_end());
-      auto errand = std::ranges::find(errands, sources, &Errand::sources);
-      if (errand == errands.end() || sources.empty()) errand = errands.insert(errands.end(), {field, {}, sources});
+      const auto sources = sources_of(field, key);
+      if (!sources) continue;
+      auto errand = std::ranges::find(errands, *sources, &Errand::sources);
+      if (errand == errands.end() || sources->empty()) errand = errands.insert(errands.end(), {field, {}, *sources});
       errand->keys.push_back(key);
     }
   }
@@ -121,14 +131,19 @@ std::unique_ptr<BlockReducer> LocalBatch::take_reducer() {
   return std::make_unique<BlockReducer>(plan_);
 }
 
-void LocalBatch::reduce(size_t piece, const Fetched& fetched) {
+void LocalBatch::reduce(size_t piece, const Fetched& fetched, const FetchTiles& fetch) {
   const std::shared_ptr<ScanBuffers::ByField> buffers = buffers_.take();
   std::unique_ptr<BlockReducer> reducer = take_reducer();
   size_t index = piece * blocks_per_piece_;
   for (const BlockKey& key : keys_of(0, piece)) {
     if (is_full_) break;
     try {
-      reduce_block(index++, fetched, *reducer, *buffers);
+      if (slabs_ > 1) {
+        reduce_in_slabs(index++, fetch, *reducer);
+      } else {
+        reduce_block(index++, fetched, *reducer, *buffers);
+      }
+      take_result(key.block, *reducer);
     } catch (const Fault& fault) {
       if (is_stopped_) return;
       spdlog::debug("cannot reduce block {}: {}", key.block, fault.what());
@@ -146,25 +161,22 @@ void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer
                               ScanBuffers::ByField& buffers) {
   const BlockId block = keys_[0][index].block;
   const Level level = plan_.box.level;
-  const IndexBox box = stored_box(plan_.geometry, IndexBox::of(plan_.geometry.block_at(block)), level);
   const Pace go_on = [this] { pace(); };
   std::vector<TileSet> fields;
   for (size_t field = 0; field < keys_.size(); ++field) {
     const auto copy = fetched.find({field, block});
     fields.push_back(copy != fetched.end() ? copy->second.first : store_.open_tiles(keys_[field][index], level));
-    require_wire(fields.back().index().grid().voxels() == box, "geometry");
+    require_geometry(block, fields.back());
   }
   const std::vector<bool> chosen = reducer.choose(block, fields);
-  if (slabs_ > 1) {
-    reduce_in_slabs(index, fields, chosen, reducer);
-  } else {
-    for (size_t field = 0; field < keys_.size(); ++field) {
-      TileSet& tiles = fields[field];
-      store_.scan_tiles(keys_[field][index], level, whole_tiles(tiles.index(), chosen), tiles, buffers[field], go_on);
-    }
-    reducer.reduce(block, fields, chosen, go_on);
+  for (size_t field = 0; field < keys_.size(); ++field) {
+    TileSet& tiles = fields[field];
+    store_.scan_tiles(keys_[field][index], level, whole_tiles(tiles.index(), chosen), tiles, buffers[field], go_on);
   }
+  reducer.reduce(block, fields, chosen, go_on);
+}
 
+void LocalBatch::take_result(BlockId block, BlockReducer& reducer) {
   const std::scoped_lock lock(mutex_);
   if (plan_.columns) {
     if (columns_.size() >= kOverfullResultBytes) return;
@@ -181,21 +193,47 @@ void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer
   reply_.add_done(block);
 }
 
-void LocalBatch::reduce_in_slabs(size_t index, std::span<const TileSet> opened, const std::vector<bool>& chosen,
-                                 BlockReducer& reducer) {
+void LocalBatch::reduce_in_slabs(size_t index, const FetchTiles& fetch, BlockReducer& reducer) {
+  const BlockId block = keys_[0][index].block;
+  const Level level = plan_.box.level;
   const Pace go_on = [this] { pace(); };
+  std::vector<std::optional<CheckedTiles>> indices(keys_.size());
+  // With nothing chosen, it gives the index.
+  const auto read = [&](size_t field, const std::vector<bool>& some) {
+    const BlockKey& key = keys_[field][index];
+    const ChooseTiles choose = [some](const TileIndex& of) {
+      return some.empty() ? of.nothing() : whole_tiles(of, some);
+    };
+    const auto sources = sources_of(field, key);
+    if (!sources) {
+      TileSet tiles = store_.open_tiles(key, level);
+      require_geometry(block, tiles);
+      store_.read_tiles(key, level, tiles.lacking(choose(tiles.index())), tiles);
+      return tiles;
+    }
+    wire::ReadTiles request;
+    *request.mutable_of() = to_wire(key.of);
+    *request.mutable_geometry() = to_wire(plan_.geometry);
+    request.set_grant(order_.fields(static_cast<int>(field)).grant());
+    Need need{brick_of(key, level), choose};
+    if (indices[field]) need.hold(*indices[field]);
+    if (!need.is_met()) need = fetch(*sources, std::move(request), need);
+    if (some.empty()) indices[field] = need.held;
+    return need.held->tiles;
+  };
+  std::vector<TileSet> fields;
+  fields.reserve(keys_.size());
+  for (size_t field = 0; field < keys_.size(); ++field) fields.push_back(read(field, {}));
+  const std::vector<bool> chosen = reducer.choose(block, fields);
   for (size_t slab = 0; slab < slabs_; ++slab) {
     std::vector<bool> some(chosen.size());
     for (size_t tile = chosen.size() * slab / slabs_; tile < chosen.size() * (slab + 1) / slabs_; ++tile)
       some[tile] = chosen[tile];
-    std::vector<TileSet> fields(opened.begin(), opened.end());
     for (size_t field = 0; field < fields.size(); ++field) {
-      TileSet& tiles = fields[field];
-      const std::vector<TilePiece> pieces = tiles.lacking(whole_tiles(tiles.index(), some));
-      if (!pieces.empty()) store_.read_tiles(keys_[field][index], plan_.box.level, pieces, tiles);
+      fields[field] = read(field, some);
       pace();
     }
-    reducer.reduce(keys_[0][index].block, fields, some, go_on, slab == 0, slab + 1 == slabs_);
+    reducer.reduce(block, fields, some, go_on, slab == 0, slab + 1 == slabs_);
   }
 }
 

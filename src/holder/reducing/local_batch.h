@@ -4,6 +4,8 @@
 #include <map>
 
 #include "common/net/connection.h"
+#include "common/protocol/tile_reads.pb.h"
+#include "holder/lending/loan.h"
 #include "holder/reducing/block_reducer.h"
 #include "holder/reducing/scan_buffers.h"
 
@@ -21,25 +23,26 @@ class LocalBatch {
   };
   // By field and block. The tiles lie in the attachment.
   using Fetched = std::map<std::pair<size_t, BlockId>, std::pair<TileSet, Attachment>>;
+  // Blocks until peers have met the need, or throws a Fault.
+  using FetchTiles = std::function<Need(std::vector<const wire::Source*>, wire::ReadTiles, Need)>;
 
   // Throws a Fault if the message is malformed.
   LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buffers, const Pace& pace, size_t room_bytes);
 
   size_t pieces() const { return (keys_[0].size() + blocks_per_piece_ - 1) / blocks_per_piece_; }
   size_t block_bytes() const { return block_bytes_; }
-  size_t piece_bytes() const {
-    return blocks_per_piece_ * plan_.inputs * block_bytes_ / (may_fetch() ? 1 : (slabs_ + 1) / 2);
-  }
+  size_t piece_bytes() const { return blocks_per_piece_ * plan_.inputs * block_bytes_ / ((slabs_ + 1) / 2); }
   bool may_fetch() const { return !sources_.empty(); }
   // Whether finish() is quick enough for the loop.
   bool is_small() const;
 
+  // None if blocks are read in slabs: reduce() then fetches those.
   std::vector<Errand> errands(size_t piece) const;
   wire::ReadBlocks request_for(const Errand& errand) const;
   // Throws a Fault unless a peer's answer has some of the blocks, and nothing wrong.
   Fetched check_copies(const Errand& errand, const Parcel<wire::BlockCopies>& copies) const;
 
-  void reduce(size_t piece, const Fetched& fetched);
+  void reduce(size_t piece, const Fetched& fetched, const FetchTiles& fetch);
   Parcel<wire::Reduced> finish();
 
   static Fault stopped() { return {FaultKind::unavailable, "stopped", "the gateway no longer wants this"}; }
@@ -52,8 +55,11 @@ class LocalBatch {
   std::span<const BlockKey> keys_of(size_t field, size_t piece) const;
   std::unique_ptr<BlockReducer> take_reducer();
   void reduce_block(size_t index, const Fetched& fetched, BlockReducer& reducer, ScanBuffers::ByField& buffers);
-  void reduce_in_slabs(size_t index, std::span<const TileSet> opened, const std::vector<bool>& chosen,
-                       BlockReducer& reducer);
+  void take_result(BlockId block, BlockReducer& reducer);
+  // Nothing if the holder is to read its own copy.
+  std::optional<std::vector<const wire::Source*>> sources_of(size_t field, const BlockKey& key) const;
+  void require_geometry(BlockId block, const TileSet& tiles) const;
+  void reduce_in_slabs(size_t index, const FetchTiles& fetch, BlockReducer& reducer);
   void pace() const;
 
   const wire::ReduceBlocks order_;

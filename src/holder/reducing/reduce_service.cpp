@@ -1,11 +1,13 @@
 #include "holder/reducing/reduce_service.h"
 
+#include <boost/asio/use_future.hpp>
 #include <spdlog/spdlog.h>
 
 #include "common/base/machine.h"
 #include "common/base/priority.h"
 #include "common/net/parallel.h"
 #include "common/net/source.h"
+#include "holder/reducing/peer_tiles.h"
 
 namespace dlvr {
 namespace {
@@ -17,7 +19,7 @@ constexpr unsigned kMostThreads = 16;
 constexpr Duration kLongestKept = 10min, kTidyPeriod = 2s;
 
 // A peer puts frames first, and reads all that it is asked for before it sends any.
-constexpr Duration kPatience = 100ms, kLeastTimeout = 3s, kAskedLastFor = 10s;
+constexpr Duration kPatience = 100ms, kSlabPatience = 1s, kLeastTimeout = 3s, kAskedLastFor = 10s;
 constexpr int kTimeoutFactor = 10;
 Duration slow_time(size_t bytes) { return from_seconds(static_cast<double>(bytes) / 20e6); }
 
@@ -32,9 +34,11 @@ Pace below_drawing(bool yields, Pace pace) {
 
 }  // namespace
 
-ReduceService::ReduceService(Node& node, Store& store, Pace pace, std::function<double()> cores)
+ReduceService::ReduceService(Node& node, Store& store, MemoryLimiter& computing, Pace pace,
+                             std::function<double()> cores)
     : node_(node),
       store_(store),
+      computing_(computing),
       pace_(below_drawing(node.config().holder.yields, std::move(pace))),
       cores_(std::move(cores)) {
   Router& router = node.router();
@@ -56,8 +60,8 @@ ReduceService::ReduceService(Node& node, Store& store, Pace pace, std::function<
 Async<Parcel<wire::Reduced>> ReduceService::reduce(Incoming<wire::ReduceBlocks> call) {
   const Time deadline = Clock::now() + std::chrono::milliseconds(call.message.time_ms());
   const Name name{call.from.get(), call.message.id()};
-  const auto batch =
-      std::make_shared<LocalBatch>(std::move(call.message), store_, buffers_, pace_, working_bytes(node_.config()));
+  const auto batch = std::make_shared<LocalBatch>(std::move(call.message), store_, buffers_, pace_,
+                                                  WorkingMemory(node_.config()).computing);
   drop(name);
   entries_[name] = {call.from, batch};
   if (!threads_) threads_.emplace(std::min(usable_cores(), kMostThreads));
@@ -87,7 +91,7 @@ Async<> ReduceService::reduce_piece(std::shared_ptr<LocalBatch> batch, size_t pi
     return !batch->is_stopped() && (piece == 0 || (Clock::now() < deadline && !batch->is_full()));
   };
   if (!is_wanted()) co_return;
-  const std::shared_ptr<void> working_room = co_await working_.take(batch->piece_bytes());
+  const std::shared_ptr<void> working_room = co_await computing_.take(batch->piece_bytes());
   if (!is_wanted()) co_return;
   LocalBatch::Fetched fetched;
   std::shared_ptr<void> room;
@@ -99,7 +103,10 @@ Async<> ReduceService::reduce_piece(std::shared_ptr<LocalBatch> batch, size_t pi
     const std::function run_errand = [&](size_t n) { return fetch(batch, errands[n], fetched); };
     co_await for_each_index(errands.size(), kMostThreads, run_errand);
   }
-  const auto work = [&] { batch->reduce(piece, std::exchange(fetched, {})); };
+  const LocalBatch::FetchTiles fetch_slab = [&](auto... what) {
+    return asio::co_spawn(node_.loop(), fetch_tiles(batch, std::move(what)...), asio::use_future).get();
+  };
+  const auto work = [&] { batch->reduce(piece, std::exchange(fetched, {}), fetch_slab); };
   co_await run_on(*threads_, work);
 }
 
@@ -123,10 +130,7 @@ Async<> ReduceService::fetch(std::shared_ptr<const LocalBatch> batch, LocalBatch
                              LocalBatch::Fetched& fetched) {
   try {
     while (!errand.keys.empty()) {
-      std::ranges::stable_partition(errand.sources, [this](const wire::Source* source) {
-        const auto when = passed_over_.find(source->name());
-        return when == passed_over_.end() || Clock::now() > when->second + kAskedLastFor;
-      });
+      put_slow_last(errand.sources);
       const auto asked = std::make_shared<Asked>();
       const auto moved = [asked](size_t source) {
         const auto& [peer, calls] = asked->at(source);
@@ -141,6 +145,35 @@ Async<> ReduceService::fetch(std::shared_ptr<const LocalBatch> batch, LocalBatch
   } catch (const Fault& fault) {
     spdlog::debug("could not fetch blocks to reduce: {}", fault.what());
   }
+}
+
+// `batch` owns the sources.
+Async<Need> ReduceService::fetch_tiles(std::shared_ptr<const LocalBatch> batch,
+                                       std::vector<const wire::Source*> sources, wire::ReadTiles request, Need need) {
+  put_slow_last(sources);
+  const auto asked = std::make_shared<Asked>();
+  const auto moved = [asked](size_t source) {
+    const ConnectionPtr& peer = asked->at(source).first;
+    return peer ? peer->bulk_reply_heard(peer->calls_made()) : Time();
+  };
+  const Hedging hedging{std::min<size_t>(sources.size(), kCopies), kSlabPatience, Time::max(), moved};
+  const std::stop_source losers;
+  const std::shared_ptr<void> call_off(nullptr, [losers](void*) { losers.request_stop(); });
+  const std::function ask = [=, this](size_t source) -> Async<Need> {
+    if (batch->is_stopped()) throw LocalBatch::stopped();
+    if (source > 0) passed_over_[sources[source - 1]->name()] = Clock::now();
+    const ConnectionPtr peer = co_await dial_source(node_.endpoint(), *sources[source]);
+    asked->at(source).first = peer;
+    co_return co_await read_tiles_from(peer, request, need, losers.get_token());
+  };
+  co_return co_await first_success(hedging, ask);
+}
+
+void ReduceService::put_slow_last(std::vector<const wire::Source*>& sources) const {
+  std::ranges::stable_partition(sources, [this](const wire::Source* source) {
+    const auto when = passed_over_.find(source->name());
+    return when == passed_over_.end() || Clock::now() > when->second + kAskedLastFor;
+  });
 }
 
 void ReduceService::drop(const Name& name) {

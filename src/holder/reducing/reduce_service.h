@@ -7,7 +7,7 @@
 #include "common/node/node.h"
 #include "common/protocol/reduction.pb.h"
 #include "holder/reducing/local_batch.h"
-#include "holder/reducing/memory_limiter.h"
+#include "holder/store/memory_limiter.h"
 
 namespace dlvr {
 
@@ -15,7 +15,7 @@ namespace dlvr {
 class ReduceService {
  public:
   // `pace` lets frames go first. `cores` says how many the holder gets.
-  ReduceService(Node& node, Store& store, Pace pace, std::function<double()> cores);
+  ReduceService(Node& node, Store& store, MemoryLimiter& computing, Pace pace, std::function<double()> cores);
 
  private:
   struct Entry {
@@ -32,17 +32,21 @@ class ReduceService {
   Async<> fetch(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand, LocalBatch::Fetched& fetched);
   Async<LocalBatch::Fetched> fetch_from(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand,
                                         size_t source, std::shared_ptr<Asked> asked);
+  Async<Need> fetch_tiles(std::shared_ptr<const LocalBatch> batch, std::vector<const wire::Source*> sources,
+                          wire::ReadTiles request, Need need);
+  void put_slow_last(std::vector<const wire::Source*>& sources) const;
   void drop(const Name& name);
   Async<> tidy_while_busy();
 
   Node& node_;
   Store& store_;
+  MemoryLimiter& computing_;
   const Pace pace_;
   const std::function<double()> cores_;
   std::map<Name, Entry> entries_;
   bool is_tidying_ = false;
   ScanBuffers buffers_;
-  MemoryLimiter fetching_{256 << 20}, working_{working_bytes(node_.config())};
+  MemoryLimiter fetching_{256 << 20};
   std::map<std::string, Time> passed_over_;   // Peers, by name.
   std::optional<asio::thread_pool> threads_;  // Most holders never need them.
 };

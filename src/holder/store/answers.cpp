@@ -85,19 +85,22 @@ void put_blocks(Store& store, const wire::PutBlocks& request, std::span<const st
   store.put(from_wire(request.of()), geometry, items, Clock::now(), pace);
 }
 
-Parcel<wire::BlockCopies> read_blocks(Store& store, const wire::ReadBlocks& request, const Pace& pace) {
+size_t bytes_to_read(const Store& store, const wire::ReadBlocks& request) {
   require_wire(0 <= request.finest() && request.finest() <= request.coarsest() && request.coarsest() <= kCoarsest,
                "range of levels");
-  const std::vector<BlockKey> keys = from_wire(request.blocks());
   size_t bytes = 0;
-  for (const BlockKey& key : keys) bytes += store.bytes_of(key, request.finest(), request.coarsest());
+  for (const BlockKey& key : from_wire(request.blocks()))
+    bytes += store.bytes_of(key, request.finest(), request.coarsest());
   if (bytes > kMaxAnswerBytes) throw Fault(FaultKind::too_large, "too_large", "too many blocks for one read");
+  return bytes;
+}
 
+Parcel<wire::BlockCopies> read_blocks(Store& store, const wire::ReadBlocks& request, const Pace& pace) {
   wire::BlockCopies answer;
   std::string voxels;
-  reserve_huge(voxels, bytes);
+  reserve_huge(voxels, bytes_to_read(store, request));
   BytePace progress(pace);
-  for (const BlockKey& key : keys) {
+  for (const BlockKey& key : from_wire(request.blocks())) {
     const auto item = store.append_coded(key, request.finest(), request.coarsest(), voxels);
     if (!item) continue;
     wire::BlockCopy& copy = *answer.add_copies();

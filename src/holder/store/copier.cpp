@@ -7,6 +7,7 @@
 #include "common/base/fault.h"
 #include "common/net/parallel.h"
 #include "common/net/source.h"
+#include "common/net/stoppable_calls.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/voxel_hash.h"
 #include "common/tiles/coded_level.h"
@@ -61,7 +62,7 @@ Fault no_source() { return {FaultKind::unavailable, "no_source", "no source coul
 
 }  // namespace
 
-Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order) {
+Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order, std::stop_token stop) {
   wire::Lacking lacking;
   if (order.wanted().empty()) co_return lacking;
   const TimestepKey of = from_wire(order.wanted(0).blocks().of());
@@ -74,7 +75,7 @@ Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order) {
   const auto save = [&](std::span<const NewItem> items) {
     store.put(of, geometry, items, Clock::now(), workers_.pace);
   };
-  const Gathering gathering{geometry, 0, order.grant(), check_index, save, order.hashes()};
+  const Gathering gathering{geometry, 0, order.grant(), stop, check_index, save, order.hashes()};
   const auto fetch_set = [&](size_t n) -> Async<> {
     const wire::SourcedBlocks& set = order.wanted(n);
     std::vector<BlockKey> keys = keys_within(set.blocks(), of, geometry);
@@ -92,7 +93,7 @@ Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order) {
   co_return lacking;
 }
 
-Async<> Copier::build(const wire::BuildRegion& order) {
+Async<> Copier::build(const wire::BuildRegion& order, std::stop_token stop) {
   const RegionKey region = from_wire(order.region());
   const Geometry geometry = from_wire(order.geometry());
   validate(geometry, region);
@@ -106,7 +107,7 @@ Async<> Copier::build(const wire::BuildRegion& order) {
   co_await workers_.write(begin);
 
   const auto add = [&](const CodedCopy&, BlockId block, const Voxels& level) { assembly->add(block, level); };
-  const Gathering gathering{geometry, region.finest, order.grant(), add, [](std::span<const NewItem>) {}};
+  const Gathering gathering{geometry, region.finest, order.grant(), stop, add, [](std::span<const NewItem>) {}};
   const auto gather_part = [&](size_t n) -> Async<> {
     const wire::SourcedBlocks& part = order.parts(n);
     const auto lacking = co_await gather(gathering, from_wire(part.blocks()), part.sources());
@@ -120,7 +121,7 @@ Async<> Copier::build(const wire::BuildRegion& order) {
   co_await workers_.write(save);
 }
 
-Async<> Copier::copy(const wire::CopyRegion& order) {
+Async<> Copier::copy(const wire::CopyRegion& order, std::stop_token stop) {
   const RegionKey region = from_wire(order.region());
   const Geometry geometry = from_wire(order.geometry());
   validate(geometry, region);
@@ -131,7 +132,10 @@ Async<> Copier::copy(const wire::CopyRegion& order) {
 
   for (const wire::Source& source : order.sources()) {
     if (workers_.store.has(region)) break;
-    const auto answer = co_await ask<wire::RegionCopy>(source, request, stored_bytes(geometry, blocks, region.finest));
+    const uint64_t bytes = stored_bytes(geometry, blocks, region.finest);
+    const auto room = co_await memory_.take(bytes);
+    require_not_stopped(stop);
+    const auto answer = co_await ask<wire::RegionCopy>(source, request, bytes);
     if (!answer) continue;
     const auto save = [&] {
       auto voxels = answer->attachment.bytes();
@@ -200,6 +204,8 @@ Async<std::vector<BlockKey>> Copier::gather_batch(const Gathering& gathering, st
   request.set_coarsest(kCoarsest);
   request.set_grant(gathering.grant);
   const uint64_t bytes = keys.size() * block_bytes(gathering.geometry, gathering.finest);
+  const auto room = co_await memory_.take(bytes + bytes / keys.size());  // One at a time is decoded.
+  require_not_stopped(gathering.stop);
   const auto answer = co_await ask<wire::BlockCopies>(source, request, bytes);
   const auto take = [&] { take_wanted(gathering, *answer, keys); };
   if (answer) co_await workers_.write(take);

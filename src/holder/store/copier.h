@@ -1,5 +1,8 @@
 #pragma once
 
+#include <stop_token>
+
+#include "holder/store/memory_limiter.h"
 #include "holder/store/workers.h"
 
 namespace dlvr {
@@ -7,11 +10,13 @@ namespace dlvr {
 // Brings blocks and regions from other holders to this one. common/protocol/storage.proto describes each call.
 class Copier {
  public:
-  Copier(Endpoint& endpoint, StorageWorkers& workers) : endpoint_(endpoint), workers_(workers) {}
+  Copier(Endpoint& endpoint, StorageWorkers& workers, size_t most_bytes)
+      : endpoint_(endpoint), workers_(workers), memory_(most_bytes) {}
 
-  Async<wire::Lacking> fetch(const wire::FetchBlocks& order);
-  Async<> build(const wire::BuildRegion& order);
-  Async<> copy(const wire::CopyRegion& order);
+  // After a stop they ask no source for more. What is on its way is still saved, so the next order finds it done.
+  Async<wire::Lacking> fetch(const wire::FetchBlocks& order, std::stop_token stop);
+  Async<> build(const wire::BuildRegion& order, std::stop_token stop);
+  Async<> copy(const wire::CopyRegion& order, std::stop_token stop);
 
  private:
   // Levels `finest` to 3 of blocks. Both functions run on a worker thread, and get only what matches its fingerprint.
@@ -19,6 +24,7 @@ class Copier {
     Geometry geometry;
     Level finest;
     std::string grant;
+    std::stop_token stop;
     std::function<void(const CodedCopy&, BlockId, const Voxels&)> take_level;  // A Fault from it rejects the copy.
     std::function<void(std::span<const NewItem>)> take_batch;
     google::protobuf::Map<uint32_t, std::string> hashes;  // Those that it must match too.
@@ -40,6 +46,7 @@ class Copier {
 
   Endpoint& endpoint_;
   StorageWorkers& workers_;
+  MemoryLimiter memory_;
 };
 
 }  // namespace dlvr

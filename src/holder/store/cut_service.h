@@ -9,6 +9,9 @@
 
 namespace dlvr {
 
+// Throws a Fault if the request is malformed.
+size_t bytes_to_cut(const wire::CutBox& request);
+
 // Cuts boxes of voxels out of a holder's blocks, for gateways and peers. It has threads of its own, so that a large
 // slice does not hold up repair.
 class CutService {

@@ -7,6 +7,7 @@
 #include "common/base/fault.h"
 #include "common/net/grant.h"
 #include "common/protocol/convert.h"
+#include "holder/store/answer_room.h"
 #include "holder/store/answers.h"
 #include "holder/store/copier.h"
 #include "holder/store/cut_service.h"
@@ -52,7 +53,7 @@ class StorageService::Parts {
         heartbeat_(node.endpoint()),
         cutter_(store, pace),
         workers_(store, heartbeat_.counting(std::move(pace))),
-        copier_(node.endpoint(), workers_),
+        copier_(node.endpoint(), workers_, memory_.copying),
         evidence_(node, workers_),
         lost_tokens_(node, workers_, writers_, evidence_.folder()),
         watch_(node, store, std::move(start_again)) {
@@ -83,6 +84,16 @@ class StorageService::Parts {
 
   FolderNote& folder_note() { return evidence_.folder(); }
 
+  Async<> require_right(ConnectionPtr caller, std::string signed_grant, wire::TimestepKey of,
+                        wire::StorageGrant::Right right) {
+    if (caller->peer().role == Role::gateway) co_return;
+    const auto grant = grants_.open<wire::StorageGrant>(signed_grant);
+    if (grant.right() != right || from_wire(grant.of()) != from_wire(of)) {
+      throw Fault(FaultKind::forbidden, "bad_grant", "the grant is for something else");
+    }
+    co_await writers_.require_unrevoked(caller, grant);
+  }
+
  private:
   template <class Request, class Reply>
   void serve(Roles allowed, Async<Parcel<Reply>> (Parts::*handler)(Incoming<Request>),
@@ -92,12 +103,7 @@ class StorageService::Parts {
 
   template <class Request>
   Async<> require_right(const Incoming<Request>& call, const wire::TimestepKey& of, wire::StorageGrant::Right right) {
-    if (call.from->peer().role == Role::gateway) co_return;
-    const auto grant = grants_.open<wire::StorageGrant>(call.message.grant());
-    if (grant.right() != right || from_wire(grant.of()) != from_wire(of)) {
-      throw Fault(FaultKind::forbidden, "bad_grant", "the grant is for something else");
-    }
-    co_await writers_.require_unrevoked(call.from, grant);
+    return require_right(call.from, call.message.grant(), of, right);
   }
 
   Parcel<wire::Stored> stored() const {
@@ -124,19 +130,21 @@ class StorageService::Parts {
   Async<Parcel<wire::BlockCopies>> read(Incoming<wire::ReadBlocks> call) {
     co_await require_right(call, call.message.blocks().of(), wire::StorageGrant::READ);
     const auto work = unless_stopped(call.stop, [&] { return read_blocks(store_, call.message, workers_.pace); });
-    co_return co_await workers_.read(work);
+    co_return co_await answers_.admit(call.from, bytes_to_read(store_, call.message), workers_.read(work));
   }
 
   Async<Parcel<wire::BoxCut>> cut(Incoming<wire::CutBox> call) {
     const auto stop = cutter_.calls().begin(call.from, call.message.id());
     co_await require_right(call, call.message.blocks().of(), wire::StorageGrant::READ);
-    co_return co_await cutter_.cut(std::move(call), stop);
+    co_return co_await answers_.admit(call.from, bytes_to_cut(call.message), cutter_.cut(call, stop));
   }
 
   Async<Parcel<wire::RegionCopy>> read_region(Incoming<wire::ReadRegion> call) {
     co_await require_right(call, call.message.region().of(), wire::StorageGrant::READ);
     const auto work = unless_stopped(call.stop, [&] { return dlvr::read_region(store_, call.message); });
-    co_return co_await workers_.read(work);
+    const RegionKey region = from_wire(call.message.region());
+    co_return co_await answers_.admit(call.from, store_.bytes_of(region, region.finest, kCoarsest),
+                                      workers_.read(work));
   }
 
   Async<Parcel<wire::Lacking>> confirm(Incoming<wire::ConfirmBlocks> call) {
@@ -167,17 +175,17 @@ class StorageService::Parts {
 
   Async<Parcel<wire::Lacking>> fetch(Incoming<wire::FetchBlocks> call) {
     Parcel<wire::Lacking> reply;
-    reply.message = co_await copier_.fetch(call.message);
+    reply.message = co_await copier_.fetch(call.message, call.stop);
     co_return reply;
   }
 
   Async<Parcel<wire::Stored>> build_region(Incoming<wire::BuildRegion> call) {
-    co_await copier_.build(call.message);
+    co_await copier_.build(call.message, call.stop);
     co_return stored();
   }
 
   Async<Parcel<wire::Stored>> copy_region(Incoming<wire::CopyRegion> call) {
-    co_await copier_.copy(call.message);
+    co_await copier_.copy(call.message, call.stop);
     co_return stored();
   }
 
@@ -218,6 +226,8 @@ class StorageService::Parts {
 
   Node& node_;
   Store& store_;
+  const WorkingMemory memory_{node_.config()};
+  AnswerRoom answers_{memory_.answering};
   GrantChecker grants_;
   WriterLists writers_;
   LoaderHeartbeat heartbeat_;
@@ -236,6 +246,10 @@ StorageService::StorageService(Node& node, Store& store, Pace pace, std::functio
     : parts_(std::make_unique<Parts>(node, store, std::move(pace), std::move(start_again))) {}
 
 StorageService::~StorageService() = default;
+
+Async<> StorageService::require_reader(ConnectionPtr caller, std::string grant, wire::TimestepKey of) const {
+  return parts_->require_right(std::move(caller), std::move(grant), std::move(of), wire::StorageGrant::READ);
+}
 
 FolderNote& StorageService::folder_note() const { return parts_->folder_note(); }
 

@@ -17,6 +17,8 @@ class StorageService {
   ~StorageService();
 
   FolderNote& folder_note() const;
+  // Throws a Fault unless the caller may read that timestep.
+  Async<> require_reader(ConnectionPtr caller, std::string grant, wire::TimestepKey of) const;
 
  private:
   class Parts;

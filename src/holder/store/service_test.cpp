@@ -10,6 +10,7 @@
 #include "common/net/grant.h"
 #include "common/protocol/lost_tokens.h"
 #include "common/tiles/tile_index.h"
+#include "holder/store/copier.h"
 #include "holder/store/note_file.h"
 #include "holder/store/sample_blocks.h"
 
@@ -172,6 +173,20 @@ TEST_F(StorageServiceTest, FetchesPastDeadAndDamagedSourcesAndTheDamageIsReporte
   EXPECT_EQ(c.store.read(batch.keys[1], 3).values, sample_levels(1)[3].values);
   for (const Time limit = Clock::now() + 30s; lost.empty() && Clock::now() < limit;) loop.run_one_for(1s);
   EXPECT_THAT(lost, ElementsAre(batch.keys[1]));
+}
+
+TEST_F(StorageServiceTest, CopiesNothingForACallerThatHasLeft) {
+  const SampleBatch batch({0, 1});
+  batch.put_in(a.store);
+  auto fetch = order<wire::FetchBlocks>();
+  *fetch.add_wanted() = sourced(batch, {a.source});
+  const std::stop_source caller;
+  StorageWorkers workers(c.store, [&] { caller.request_stop(); });
+  Copier copier(loaned, workers, 1);
+  EXPECT_THAT([&] { run_until_done(loop, copier.fetch(fetch, caller.get_token())); }, fails_as(FaultKind::unavailable));
+  EXPECT_THAT(c.store.blocks(), IsEmpty());
+  run_until_done(loop, copier.fetch(fetch, {}));
+  EXPECT_EQ(c.store.blocks(), batch.keys);
 }
 
 TEST_F(StorageServiceTest, FetchesNoCopyWhoseIndexWouldHideItsTiles) {

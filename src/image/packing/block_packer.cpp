@@ -12,7 +12,10 @@ BlockBatch::BlockBatch(const TimestepKey& timestep, const Geometry& geometry) : 
 }
 
 void BlockBatch::add(BlockId block, const IndexBox& box, std::span<const float> values) {
-  const BlockLevels levels = cut_levels(geometry, block, box, values);
+  add(block, cut_levels(geometry, block, box, values));
+}
+
+void BlockBatch::add(BlockId block, const BlockLevels& levels) {
   VoxelHasher hasher;
   for (const Voxels& level : levels) hasher.add_level(level.values);
   blocks.push_back({block, add_block(put, voxels, block, levels), summarize(geometry, block, levels), hasher.finish()});

@@ -4,6 +4,7 @@
 #include "holder/drawing/draw_service.h"
 #include "holder/owner/limit_enforcer.h"
 #include "holder/reducing/derive_service.h"
+#include "holder/reducing/peer_tiles.h"
 #include "holder/reducing/reduce_service.h"
 #include "holder/store/joiner.h"
 #include "holder/store/resting.h"
@@ -29,12 +30,14 @@ void keep_freed_memory() {
                std::filesystem::path(config_file).replace_extension(".mounts")});
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
-  DeriveService deriving(node, store, [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
+  MemoryLimiter computing(WorkingMemory(node.config()).computing);
+  DeriveService deriving(node, store, computing, [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
   const auto after_all_frames = [&] {
     drawing.shared_cores().give_way();
     drawing.give_way();
   };
-  ReduceService reducing(node, store, after_all_frames, [&] { return drawing.cores(); });
+  TileServer tiles(node, store, storage, [&] { drawing.give_way(); });
+  ReduceService reducing(node, store, computing, after_all_frames, [&] { return drawing.cores(); });
   Joiner joiner(
       node, storage.folder_note(), [&] { return drawing.load().usual_speed; },
       std::filesystem::path(config_file).replace_extension(".gateways"));

@@ -26,15 +26,24 @@ class MemoryLimiter {
     });
   }
 
+  bool is_waited_for() const { return queued_ > begun_; }
+
  private:
   const size_t most_bytes_;
   size_t bytes_ = 0, pieces_ = 0, queued_ = 0, begun_ = 0;
   Signal changed_;
 };
 
-// Frames go first, so other work makes do with the room that they may take.
-inline size_t working_bytes(const NodeConfig& config) {
-  return config.holder.drawing_mb > 0 ? static_cast<size_t>(config.holder.drawing_mb) << 20 : SIZE_MAX;
-}
+// All other work together gets as much as drawing. Each kind has its own part, since two holders whose copies and
+// answers shared one would wait for each other.
+struct WorkingMemory {
+  explicit WorkingMemory(const NodeConfig& config) {
+    if (config.holder.drawing_mb <= 0) return;
+    computing = (static_cast<size_t>(config.holder.drawing_mb) << 20) / 2;
+    copying = answering = computing / 2;
+  }
+
+  size_t computing = SIZE_MAX, copying = SIZE_MAX, answering = SIZE_MAX;  // Bytes.
+};
 
 }  // namespace dlvr

@@ -1,0 +1,114 @@
+"""Work on blocks of 256 keeps to the least memory that an owner can give, and unread answers do not pile up."""
+
+from __future__ import annotations
+
+import contextlib
+import struct
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xxhash
+
+import dlvr
+from harness import wait_for
+from node_protocol import CALL, call, connect, field
+from test_reduction_memory import NO_REGIONS, peak_mb
+from uploads import status_of
+
+BLOCK_MB = 66
+DIGESTS, LISTED = 7, 8  # Fields of wire::Inventory.
+
+
+def load_apart(cluster, arrays, block):
+    """The first array on the first three holders, and the others on the rest."""
+    client = dlvr.Client.local(cluster.dir)
+    first, *others = arrays
+    for names, away in ([first], cluster.holders[3:]), (others, cluster.holders[:3]):
+        for holder in away:
+            holder.kill()
+        wait_for(lambda: [entry["state"] for entry in status_of(cluster)["holders"]].count("up") == 3, "their absence")
+        for name in names:
+            client.upload(name, arrays[name], block=block)
+        for holder in away:
+            holder.restart()
+        cluster.wait_until_serving()
+    return client
+
+
+@contextlib.contextmanager
+def growth_below(most_mb, holders):
+    for holder in holders:
+        Path(f"/proc/{holder.pid}/clear_refs").write_text("5")  # Resets the peak.
+    before = [peak_mb(holder) for holder in holders]
+    yield
+    assert max(peak_mb(holder) - start for holder, start in zip(holders, before, strict=True)) < most_mb
+
+
+def brings_bulk(connection):
+    return len(connection.recv(1 << 14)) > 10_000
+
+
+@pytest.fixture(scope="module")
+def arrays():
+    return {name: np.random.default_rng(seed).random((256,) * 3, "f4") for seed, name in enumerate("abc")}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster, arrays):
+    cluster = start_module_cluster(*NO_REGIONS, "--set", "holder.drawing_mb=88")  # As with `--memory 500MB`.
+    load_apart(cluster, arrays, 256)
+    return cluster
+
+
+def test_a_reduction_fetches_in_slabs(cluster, arrays):
+    with growth_below(BLOCK_MB, cluster.holders):
+        found = dlvr.Client.local(cluster.dir).statistics("a * b * c")
+    expected = arrays["a"].astype("f8") * arrays["b"] * arrays["c"]
+    assert (found.count, found.mean) == (expected.size, pytest.approx(expected.mean(), rel=1e-6))
+
+
+def test_a_derivation_fetches_in_slabs(cluster, arrays):
+    with growth_below(4 * BLOCK_MB, cluster.holders):
+        dlvr.Client.local(cluster.dir).derive("product", "a * b * c")
+    made = np.frombuffer(cluster.call("GET", "/v1/datasets/product/timesteps/0/blocks/0").body, "f4")
+    assert np.allclose(made, (arrays["a"] * arrays["b"] * arrays["c"]).ravel(), rtol=1e-6, atol=0)
+
+
+def test_callers_that_stall_neither_fill_a_holder_nor_keep_others_out(cluster):
+    holder, gateway = cluster.holders[3], cluster.gateways[0]
+
+    def nested(message):
+        return bytes([10, len(message)]) + message
+
+    timestep = field(field(call(holder, gateway, "TakeInventory"), DIGESTS), 1)
+    read = nested(field(call(holder, gateway, "TakeInventory", nested(timestep)), LISTED))
+    packet = struct.pack("<5I", CALL, xxhash.xxh3_64_intdigest(b"dlvr.wire.ReadBlocks") & 0xFFFFFFFF, 1, len(read), 0)
+    with growth_below(2 * BLOCK_MB, [holder]), contextlib.ExitStack() as stalled:
+        for _ in range(3):
+            connection = stalled.enter_context(connect(holder, gateway))
+            connection.sendall(struct.pack("<I", len(packet + read)) + packet + read)
+            wait_for(partial(brings_bulk, connection), "its answer to begin", pause_s=0)
+
+
+def test_a_derivation_takes_whole_blocks_of_256_from_other_holders(start_cluster):
+    cluster = start_cluster(*NO_REGIONS)
+    ramp = np.broadcast_to(np.arange(264, dtype="f4"), (256, 256, 264))
+    load_apart(cluster, {"a": ramp + 1, "b": ramp + 2}, 256).derive("total", "a + b")
+    made = cluster.call("GET", "/v1/datasets/total/timesteps/0/blocks/0").body
+    assert np.array_equal(np.frombuffer(made, "f4"), (2 * ramp[..., :256] + 3).ravel())
+
+
+def test_fetched_slabs_give_the_same_bits_while_peers_fail(start_cluster):
+    arrays = {name: np.random.default_rng(seed).random((128, 100, 140), "f4") for seed, name in enumerate("ab")}
+    answers = []
+    for room_mb in 0, 8:
+        cluster = start_cluster(*NO_REGIONS, "--set", f"holder.drawing_mb={room_mb}")
+        client = load_apart(cluster, arrays, 128)
+        cluster.holders[3].pause()
+        cluster.holders[4].kill()
+        found = client.statistics("a * b", where={"b": (0.5, None)})
+        picture = client.project("a", (1, 2, 3), kind="mean", weight="b")
+        answers.append([found.count, found.mean, found.std, picture.values.tobytes()])
+    assert answers[0] == answers[1]
