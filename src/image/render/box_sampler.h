@@ -34,7 +34,7 @@ struct RayLight {
   }
 };
 
-// Samples one box of blocks at positions on the stage. All that it is given must outlive it.
+// Samples one box of blocks at positions in the volume. All that it is given must outlive it.
 class BoxSampler {
  public:
   BoxSampler(const Stage& stage, const BoxToDraw& box)
@@ -43,59 +43,49 @@ class BoxSampler {
         box_(box),
         step_(1 << voxels_.level),
         strides_{1, voxels_.box.size(0), int64_t{voxels_.box.size(0)} * voxels_.box.size(1)} {
-    const double farthest = stage.skipped_steps + stage.longest_time();
     for (int axis = 0; axis < 3; ++axis) {
-      bounds_.min[axis] = std::max<double>(box.low[axis], stage.clip ? stage.clip->min[axis] : 0);
-      bounds_.max[axis] = std::min<double>(box.high[axis], stage.clip ? stage.clip->max[axis] : box.high[axis]);
-      first_centre_[axis] = box.brick_corner[axis] + step_ / 2;
-      doubt_[axis] = stage.nudge[axis] +
-                     2 * Stage::kRounding * (std::abs(stage.eye[axis]) + farthest * stage.voxels_per_step[axis]);
+      low_[axis] = stage.low_corner[axis] + box.low[axis];
+      bounds_.min[axis] = std::max(low_[axis], stage.rays.drawn().min[axis]);
+      bounds_.max[axis] = std::min(stage.low_corner[axis] + box.high[axis], stage.rays.drawn().max[axis]);
+      first_centre_[axis] = stage.low_corner[axis] + box.brick_corner[axis] + step_ / 2;
     }
   }
 
-  // The box inside the clip box.
-  const Box& bounds() const { return bounds_; }
+  // In the box, and inside the clip box.
+  RaySpan span_of(const VoxelRay& ray) const { return stage_.rays.span_in(ray, bounds_); }
+  Vec3 position_of(const VoxelRay& ray, double time) const { return stage_.rays.sample_place(ray, time); }
   // A step of the box's level, in those of level 0.
   double step() const { return step_; }
   // In the brick, where voxels' centres are at whole numbers.
   Vec3 place_of(const Vec3& position) const { return per_step_ * (position - first_centre_); }
 
   // The first time after `from` at which a ray passes from one of the box's blocks to another, or else `last`.
-  double next_cut(const StageRay& ray, double from, double last) const {
+  double next_cut(const VoxelRay& ray, double from, double last) const {
     for (int axis = 0; axis < 3; ++axis) {
       for (int n = 1; n < box_.blocks[axis] && ray.direction[axis] != 0; ++n) {
-        const double time = (double{box_.low[axis]} + n * stage_.block_edge - ray.start[axis]) / ray.direction[axis];
+        const double time = ray.time_at(axis, low_[axis] + n * stage_.block_edge);
         if (time > from) last = std::min(last, time);
       }
     }
     return last;
   }
 
-  // So that all rays agree on which side of a plane of centres a face lies.
-  Vec3 onto_faces(Vec3 position) const {
-    for (int axis = 0; axis < 3; ++axis) {
-      for (const double face : {bounds_.min[axis], bounds_.max[axis]}) {
-        if (std::abs(position[axis] - face) <= doubt_[axis]) position[axis] = face;
-      }
-    }
-    return position;
-  }
-
-  // One that only rounding keeps from a plane of centres lies on it. It uses the cell above, unless that is past a
-  // face.
-  double value_at(const Vec3& position) const {
+  // A sample on a plane of centres uses the cell above, unless that is past a face.
+  double value_at(const VoxelRay& ray, double time) const {
+    const Vec3 position = position_of(ray, time);
     const float* first = voxels_.values.data();
     Vec3 weight{};
-    std::array<int64_t, 3> to_other = strides_;
+    std::array<int64_t, 3> to_other{};
+#pragma GCC unroll 3
     for (int axis = 0; axis < 3; ++axis) {
       const double inside = std::max(std::min(position[axis], bounds_.max[axis]), bounds_.min[axis]);
-      const double place = (inside - first_centre_[axis]) * per_step_,
-                   doubt = std::min(doubt_[axis] * per_step_, kOnPlane);
-      const auto cell = static_cast<int64_t>(place + doubt);
-      const double past = place - static_cast<double>(cell);
-      weight[axis] = past > doubt ? past : 0;
-      first += cell * strides_[axis];
-      if (past <= doubt && inside == bounds_.max[axis]) to_other[axis] = -strides_[axis];
+      // Mixing from the nearest voxel keeps its digits beside a huge one that has almost no weight.
+      const auto nearest = static_cast<int64_t>((inside - first_centre_[axis]) * per_step_ + 0.5);
+      const double centre = first_centre_[axis] + static_cast<double>(nearest) * step_;
+      const int64_t is_below = int64_t{inside < centre} | int64_t{centre == bounds_.max[axis]};
+      weight[axis] = std::abs(inside - centre) * per_step_;
+      first += nearest * strides_[axis];
+      to_other[axis] = (1 - 2 * is_below) * strides_[axis];
     }
     return interpolate(first, to_other, weight);
   }
@@ -130,8 +120,7 @@ class BoxSampler {
   double step_, per_step_ = 1 / step_;
   std::array<int64_t, 3> strides_;
   Box bounds_{};
-  Vec3 first_centre_{};
-  Vec3 doubt_{};  // Of a position.
+  Vec3 low_{}, first_centre_{};
 };
 
 }  // namespace dlvr

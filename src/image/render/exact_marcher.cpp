@@ -1,7 +1,6 @@
 #include "image/render/exact_marcher.h"
 
 #include <algorithm>
-#include <limits>
 #include <numeric>
 
 #include "common/volume/effort.h"
@@ -15,21 +14,9 @@ constexpr int64_t kStepsBetweenPauses = 1 << 14;
 using Ray = ExactMarcher::Ray;
 
 Ray ray_through(const Stage& stage, PixelPlace pixel, int part) {
-  Ray ray{stage.ray_through(pixel.x, pixel.y), {0, 1, 2}};
-  std::ranges::sort(ray.steepest_first, {}, [&](int axis) { return -std::abs(ray.direction[axis]); });
-  ray.kept = stage.kept_of(ray)[part];
-  return ray;
+  const VoxelRay ray = stage.ray_through(pixel.x, pixel.y);
+  return {ray, stage.kept_of(ray)[part]};
 }
-
-struct Stretch {
-  double from = 0, to = 0;
-
-  // A time that only rounding keeps from one of the ends is that end.
-  double snapped(double time, double doubt) const {
-    const double nearer = std::abs(time - from) < std::abs(time - to) ? from : to;
-    return std::abs(time - nearer) <= doubt ? nearer : time;
-  }
-};
 
 // A value, and the transfer function's first point above it.
 struct Sample {
@@ -41,47 +28,29 @@ struct Sample {
 class BlockTracer {
  public:
   BlockTracer(const Stage& stage, const Optics& optics, const BoxToDraw& block)
-      : stage_(stage),
-        curve_(optics.curve),
+      : curve_(optics.curve),
         box_(block),
         sampler_(stage, block),
         step_(sampler_.step()),
-        longest_time_(stage.longest_time()),
+        latest_(stage.time_before() + 2 * stage.longest_time()),
         depth_per_time_(optics.sensitivities.depth_per_length() * stage.step_length) {}
 
-  // A ray through an edge must not seem to cut it. Steeper faces have surer times, so they go first.
-  Stretch stretch_of(const Ray& ray) const {
-    Stretch inside{0, std::numeric_limits<double>::infinity()};
-    for (const int axis : ray.steepest_first) {
-      const double start = ray.start[axis], direction = ray.direction[axis];
-      double low = sampler_.bounds().min[axis], high = sampler_.bounds().max[axis];
-      if (direction == 0) {
-        if (start < low || start >= high) return {};
-        continue;
-      }
-      const auto time_at = [&](double face) {
-        const double time = (face - start) / direction;
-        const double travelled = (stage_.skipped_steps + std::abs(time)) * stage_.voxels_per_step[axis];
-        return inside.snapped(time, Stage::kRounding * (std::abs(stage_.eye[axis]) + travelled) / std::abs(direction));
-      };
-      if (direction < 0) std::swap(low, high);
-      inside = {std::max(inside.from, time_at(low)), std::min(inside.to, time_at(high))};
-    }
+  RaySpan stretch_of(const Ray& ray) const {
+    const RaySpan inside = sampler_.span_of(ray);
     // Only a camera so far off that doubles cannot count its steps meets the scene later.
-    return {std::max(inside.from, ray.kept.from), std::min({inside.to, ray.kept.to, 2 * longest_time_})};
+    return {std::max(inside.from, ray.kept.from), std::min({inside.to, ray.kept.to, latest_})};
   }
 
   template <class MayGoOn>
-  void trace(const Ray& ray, const Stretch& inside, MayGoOn may_go_on, RayLight& light, Work& work) const {
-    Sample front = sample_at(sampler_.onto_faces(ray.start + inside.from * ray.direction), {});
+  void trace(const Ray& ray, const RaySpan& inside, MayGoOn may_go_on, RayLight& light, Work& work) const {
+    Sample front = sample_at(ray, inside.from, {});
     double end = std::floor(inside.from / step_) * step_, cut = sampler_.next_cut(ray, inside.from, inside.to);
     for (double from = inside.from; from < inside.to && light.transmittance > kLeastTransmittance;) {
       if (!may_go_on()) return;
       if (end <= from) end += step_;
       if (cut <= from) cut = sampler_.next_cut(ray, from, inside.to);
       const double to = end > from ? std::min(end, cut) : inside.to;  // Past 2^53, doubles count no steps.
-      const Vec3 position = ray.start + to * ray.direction;
-      const Sample back = sample_at(to < inside.to ? position : sampler_.onto_faces(position), front);
+      const Sample back = sample_at(ray, to, front);
       ++work.exact_steps;
       if (!std::isnan(front.value + back.value) && (front.next != back.next || !curve_.is_clear(front.next))) {
         add_step(front, back, ray, {from, to}, light);
@@ -92,26 +61,26 @@ class BlockTracer {
   }
 
  private:
-  Sample sample_at(const Vec3& position, const Sample& before) const {
-    const double value = sampler_.value_at(position);
+  Sample sample_at(const Ray& ray, double time, const Sample& before) const {
+    const double value = sampler_.value_at(ray, time);
     return {value, std::isnan(value) ? before.next : curve_.next_point(value, before.next)};
   }
 
-  void add_step(const Sample& front, const Sample& back, const Ray& ray, const Stretch& step, RayLight& light) const {
+  void add_step(const Sample& front, const Sample& back, const Ray& ray, const RaySpan& step, RayLight& light) const {
     const bool rises = front.value < back.value;
     const Sample &low = rises ? front : back, &high = rises ? back : front;
     const MeanOptics mean = curve_.mean(low.value, low.next, high.value, high.next);
     if (!(mean[3] > 0)) return;
-    light.add(box_.colouring ? box_.colouring->colour_at(sampler_, box_, ray.at((step.from + step.to) / 2))
-                             : Rgb{mean[0] / mean[3], mean[1] / mean[3], mean[2] / mean[3]},
+    light.add(box_.colouring
+                  ? box_.colouring->colour_at(sampler_, box_, sampler_.position_of(ray, (step.from + step.to) / 2))
+                  : Rgb{mean[0] / mean[3], mean[1] / mean[3], mean[2] / mean[3]},
               -std::expm1(-mean[3] * depth_per_time_ * (step.to - step.from)));
   }
 
-  const Stage& stage_;
   const Curve& curve_;
   const BoxToDraw& box_;
   BoxSampler sampler_;
-  double step_, longest_time_, depth_per_time_;
+  double step_, latest_, depth_per_time_;
 };
 
 }  // namespace
@@ -152,8 +121,8 @@ Work ExactMarcher::paint_pixels(const BoxToDraw& block, std::span<const int> pix
     const bool is_in_image = pixel.x <= 2 * stage_.centre_column && pixel.y <= 2 * stage_.centre_row;
     if (!is_in_image || light.transmittance <= kLeastTransmittance) continue;
     if (!rays_[n]) rays_[n] = ray_through(stage_, pixel, part_);
-    const Stretch inside = tracer.stretch_of(*rays_[n]);
-    if (!(inside.from < inside.to)) continue;
+    const RaySpan inside = tracer.stretch_of(*rays_[n]);
+    if (inside.empty()) continue;
     ++crossings;
     tracer.trace(*rays_[n], inside, [this] { return may_go_on(); }, light, work);
     light.add_to(stripe_, n);

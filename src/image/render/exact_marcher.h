@@ -22,8 +22,7 @@ class ExactMarcher {
   // Pixels count through the stripe's quads, and may repeat. Here the block may be a box of several.
   Work repaint(const BoxToDraw& block, std::span<const PixelQuad> before, std::span<int> pixels);
 
-  struct Ray : StageRay {
-    Index3 steepest_first;  // The axes.
+  struct Ray : VoxelRay {
     RaySpan kept;
   };
 

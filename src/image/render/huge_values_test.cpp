@@ -1,5 +1,4 @@
 // Fields whose gaps hold a huge number, in the views that put rays and samples on planes of voxel centres.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "image/render/test_picture.h"
@@ -45,17 +44,17 @@ TEST_F(HugeValues, InTheColours) {
   expect_right_all_round({kGeometry, [](const Index3&) { return 1.0F; }});
 }
 
-// An expected failure. Both renderers put a sample on a plane that only rounding keeps it from. Where that rule ends,
-// a weight of 1e-13 on the huge value decides the pixel, and they round differently.
-TEST_F(HugeValues, KnownIssueSamplesJustOffAPlaneEqualTheReference) {
+// A sample lies on a plane that only rounding keeps it from. Where that rule ends, a weight of 1e-12 on the huge value
+// decides the pixel.
+TEST_F(HugeValues, SamplesJustOffAPlaneEqualTheReference) {
   const WholeVolume slabs(kGeometry, [](const Index3& at) { return at[1] % 7 == 3 ? 1e20F : 0.1F; });
   const Vec3 middle = kGeometry.origin + 0.15 * Vec3{{33, 31, 33}};
   double worst = 0;
-  for (int hairs = 0; hairs < 100; ++hairs) {
+  for (int hairs = 0; hairs < 400; ++hairs) {
     const Camera camera{middle - Vec3{{0, 18 + hairs * 2e-15, 0}}, middle, {{0, 0, 1}}, Lens::orthographic, 1};
     worst = std::max(worst, worst_error(slabs, {1, 1, camera, fog_}, uniform_levels(kGeometry, 0), 2));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, 1), "worst");
+  EXPECT_LE(worst, 0.3);
 }
 
 }  // namespace

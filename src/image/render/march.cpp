@@ -37,6 +37,7 @@ struct Scratch {
   // For a checked box: the quads as they were before it, and the pixels to draw again.
   std::vector<PixelQuad> before;
   std::vector<int> doubtful;
+  std::vector<int> grazing;  // The pixels to draw again in every box.
 };
 
 // Beams are checked for being opaque after each leg, and each leg costs a station. So legs are short only where rays
@@ -221,8 +222,8 @@ int cut_rays(const Stage& stage, const Stripe& stripe, int part, Rays& rays) {
     if (!kept[1].empty()) parts = 2;
     float &enter = rays.packets[n / kLanes].clip_enter[n % kLanes],
           &leave = rays.packets[n / kLanes].clip_leave[n % kLanes];
-    enter = std::max<float>(kept[part].from, stage.clip ? enter : 0);
-    leave = std::min<float>(kept[part].to, stage.clip ? leave : kInfinity);
+    enter = std::max<float>(kept[part].from - stage.time_before(), stage.clip ? enter : 0);
+    leave = std::min<float>(kept[part].to - stage.time_before(), stage.clip ? leave : kInfinity);
   }
   return parts;
 }
@@ -236,11 +237,33 @@ bool is_near_an_axis(const Stage& stage, const Rays& rays, int pixel) {
   return is_along(0) || is_along(1) || is_along(2);
 }
 
-// A pixel may be listed twice.
+// Where a ray passes a face at a very small slope, a last bit of its start moves that place far along it.
+void list_grazing_rays(const Stage& stage, std::span<const BoxToDraw> boxes, const Stripe& stripe, const Rays& rays,
+                       std::vector<int>& pixels) {
+  constexpr double kUnseenDepth = 1e-4, kSteepest = 1e-5;
+  pixels.clear();
+  float depth_per_step = 0;
+  for (const BoxToDraw& box : boxes)
+    depth_per_step = std::max(depth_per_step, box.optics->most_opacity * box.optics->depth_per_step);
+  for (int n = 0; n < 3; ++n) {
+    const int axis = stage.axis_order()[n];
+    const Floats least = splat(kFlat / 2 * stage.voxels_per_step[axis]);
+    const Floats most = splat(
+        std::min(stage.rays.doubt(axis) * depth_per_step / kUnseenDepth, kSteepest * stage.voxels_per_step[axis]));
+    for (int packet = 0; packet < rays.count; ++packet) {
+      const Floats slope = hn::Abs(load(rays.packets[packet].direction[n]));
+      for_each_bit(bits_of(hn::And(least < slope, slope < most)), [&](int lane) {
+        const auto [x, y] = pixel_of(stripe, packet * kLanes + lane);
+        if (stage.passes_a_face(stage.ray_through(x, y), axis)) pixels.push_back(packet * kLanes + lane);
+      });
+    }
+  }
+}
+
+// Appends them. A pixel may be listed twice.
 void list_steep_rays(const Stage& stage, const BoxToDraw& box, const Stripe& stripe, const Rays& rays,
                      std::vector<int>& pixels) {
   constexpr int kPerColumn = kQuadsPerColumn * kQuadPixels;
-  pixels.clear();
   for (const bool only_near_axes : {false, true}) {
     std::vector<Columns> spans;
     for (const SteepSpot& spot : box.steep) {
@@ -261,6 +284,7 @@ Work paint_boxes(const Stage& stage, const Optics& optics, std::span<const BoxTo
   Work work;
   for (const BoxToDraw& box : boxes) {
     if (cancelled.load(std::memory_order_relaxed)) break;
+    scratch.doubtful = scratch.grazing;
     list_steep_rays(stage, box, stripe, scratch.rays, scratch.doubtful);
     const int pixels = (box.columns.end - box.columns.first) * kQuadsPerColumn * kQuadPixels;
     if (box.precision == Precision::doubles || 2 * std::ssize(scratch.doubtful) > pixels) {
@@ -288,6 +312,7 @@ Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxT
   for (const BoxToDraw& box : boxes) beam_quads = std::max<size_t>(beam_quads, beam_packets(box) / kPacketsPerQuad);
   stripe.quads.resize((quad_count + beam_quads - 1) / beam_quads * beam_quads);
   aim_rays(stage, stripe, scratch->rays);
+  list_grazing_rays(stage, boxes, stripe, scratch->rays, scratch->grazing);
   Work work{.effort = kEffortPerRay * kQuadPixels * stripe.quads.size()};
   for (int part = 0, parts = 1; part < parts; ++part) {
     if (stage.cutter) {

@@ -1,5 +1,4 @@
 // Views from on or a hair beside the faces, edges and corners of blocks, in media so dense that a hair shows.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
@@ -79,10 +78,9 @@ class OddViewsTest : public testing::TestWithParam<int64_t> {
   void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
 };
 
-// Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others. About one view in 40,000 then fails,
-// because its picture hangs on the last bit of a double.
-TEST_P(OddViewsTest, EqualTheReference) {
-  OddViews odd(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1);
+void expect_right_views(uint32_t seed) {
+  SCOPED_TRACE(seed);
+  OddViews odd(seed);
   for (int n = 0; n < 10; ++n) {
     const Geometry geometry = odd.geometry();
     const WholeVolume volume(
@@ -99,6 +97,16 @@ TEST_P(OddViewsTest, EqualTheReference) {
       }
     }
   }
+}
+
+// Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
+TEST_P(OddViewsTest, EqualTheReference) {
+  expect_right_views(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1);
+}
+
+// Each seed has one: an eye right beside a block, a grazing ray in doubles, and one in floats.
+TEST_P(OddViewsTest, PixelsThatHangOnALastBitEqualTheReference) {
+  for (const uint32_t seed : {161, 238, 242}) expect_right_views(seed);
 }
 
 TEST_P(OddViewsTest, AnEyeAHairInsideADenseBlockSeesThatHair) {
@@ -171,16 +179,16 @@ TEST_P(OddViewsTest, ParallelRaysNearPlanesTakeTheirOwnSideOfNoData) {
   }
 }
 
-// An expected failure, which shows that no renderer can meet the margin here. This ray leaves a face at a slope of
-// 3e-12, so the rounding of the eye's place decides how far it runs in dense fog.
-TEST(OddViewsKnownIssue, ALastBitOfTheCameraChangesTheReferenceLittle) {
+// This ray leaves a face at a slope of 3e-12, so the eye's last bit must not decide how far it runs in dense fog.
+TEST_P(OddViewsTest, ALastBitOfTheCameraChangesTheReferenceLittle) {
   const WholeVolume fog({{32, 32, 32}, 16}, [](const Index3&) { return 1.0f; });
   const auto red_from = [&](double x) {
     const View view{1, 1, {{{x, 0, 7}}, {{32 + 1e-10, 32, 7}}, {{0, 0, 1}}}, {Scale::linear, 1, {{1, {1, 1, 1}, 500}}}};
+    EXPECT_LT(worst_error(fog, view, uniform_levels(fog.geometry(), 0), 1), 0.3);
     return Reference(fog, view).pixel(uniform_levels(fog.geometry(), 0), 0, 0)[0];
   };
   const double inside = std::nextafter(32.0, 0.0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(red_from(inside), red_from(std::nextafter(inside, 0.0)), 2), "red_from");
+  EXPECT_NEAR(red_from(inside), red_from(std::nextafter(inside, 0.0)), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Targets, OddViewsTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),

@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "common/view/stripe.h"
-#include "common/volume/far_places.h"
 #include "common/volume/picture_kind.h"
 
 namespace dlvr {
@@ -13,20 +12,13 @@ namespace {
 // How far outside a block's outline, in pixels, rounding might still let a ray touch it.
 constexpr double kOutlineSlack = 0.01;
 
+// The same in voxels, which is more where the eye is right beside the block.
+constexpr double kFaceSlack = 1e-9;
+
 // Up to this far from the image, rounding stays well within that slack.
 constexpr double kFarOutsidePixels = 1e9;
 
-constexpr double kFurthestSnap = 1e-6;  // In voxels. More would show in a thin layer.
-
 constexpr double kEndless = std::numeric_limits<double>::infinity();
-
-// From the volume's low corner. A point that only rounding keeps from a voxel's face or centre lies on it.
-double in_voxels(const Geometry& geometry, const Vec3& point, int axis) {
-  const double origin = geometry.origin[axis], spacing = geometry.spacing[axis];
-  const double voxels = (point[axis] - origin) / spacing, face = std::round(2 * voxels) / 2;
-  const double rounding = Stage::kRounding * (std::abs(origin) / spacing + std::abs(face));
-  return std::abs(voxels - face) <= std::min(rounding, kFurthestSnap) ? face : voxels;
-}
 
 // An octant mostly just borders on scenes.
 bool cuts_into(const Cut& cut, const Geometry& geometry, const IndexBox& blocks) {
@@ -72,7 +64,7 @@ struct Stage::HalfSpace {
   // The half-space of the indices of those cubes of this edge that meet this one.
   HalfSpace of_cubes(double edge) const {
     HalfSpace cubes{edge * normal, offset};
-    for (const double part : cubes.normal) cubes.offset += std::max(part, 0.0);
+    for (const double part : cubes.normal) cubes.offset += std::max(part, 0.0) + kFaceSlack / edge * std::abs(part);
     return cubes;
   }
 
@@ -92,28 +84,24 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
     : orthographic(view.camera.lens == Lens::orthographic),
       block_edge(geometry.block),
       axes(view.camera),
+      rays(geometry, view),
       step_length(std::ranges::min(geometry.spacing)),
       centre_column((view.rays().width - 1) / 2.0),
       centre_row((view.rays().height - 1) / 2.0),
       row_pitch(2 * axes.half_height / view.rays().height / (orthographic ? step_length : 1)),
       column_pitch(row_pitch * view.ray_aspect()),
-      steps_to_volume(steps_before_volume(geometry, view.camera)),
       cutter(cutter_for(geometry, view, blocks)),
       corner_(blocks.low),
       width_(view.rays().width),
-      height_(view.rays().height) {
+      height_(view.rays().height),
+      pixels_(view.pixels()) {
   const IndexBox voxels = geometry.voxels_of(blocks);
-  const auto to_voxels = [&](const Vec3& point, int axis) {
-    return in_voxels(geometry, point, axis) - voxels.low[axis];
-  };
   Vec3 gap{};  // From the eye to the scene's nearest point, in steps.
   Box cut{};
   for (int axis = 0; axis < 3; ++axis) {
-    eye[axis] = in_voxels(geometry, view.camera.position, axis);
+    low_corner[axis] = voxels.low[axis];
     // A ray that lies in a face, give or take rounding, goes to the box that owns the face, in every scene alike.
-    if (is_flat(axis)) nudge[axis] = 4 * kRounding * (std::abs(eye[axis]) + geometry.shape[axis]);
-    eye_in_volume_[axis] = eye[axis] + nudge[axis];
-    eye[axis] = eye_in_volume_[axis] - voxels.low[axis];
+    eye[axis] = rays.eye()[axis] + (is_flat(axis) ? rays.face_width(axis) : 0) - low_corner[axis];
     size_[axis] = voxels.size(axis);
     voxels_per_step[axis] = step_length / geometry.spacing[axis];
     camera_rows_[0][axis] = axes.right[axis] / voxels_per_step[axis];
@@ -122,8 +110,8 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
     const double nearest =
         orthographic ? (axes.forward[axis] < 0) * size_[axis] : std::clamp(eye[axis], 0.0, size_[axis]);
     gap[axis] = (nearest - eye[axis]) / voxels_per_step[axis];
-    cut.min[axis] = view.clip ? std::max(to_voxels(view.clip->min, axis), 0.0) : 0;
-    cut.max[axis] = view.clip ? std::min(to_voxels(view.clip->max, axis), size_[axis]) : size_[axis];
+    cut.min[axis] = std::max(rays.drawn().min[axis] - low_corner[axis], 0.0);
+    cut.max[axis] = std::min(rays.drawn().max[axis] - low_corner[axis], size_[axis]);
     unclipped_.low[axis] = static_cast<int>(std::min(cut.min[axis], size_[axis]) / block_edge);
     unclipped_.high[axis] = cut.max[axis] > cut.min[axis] ? static_cast<int>(std::ceil(cut.max[axis] / block_edge)) : 0;
     nearest_[axis] = nearest >= 0 ? static_cast<int>(nearest / block_edge) : 0;
@@ -179,6 +167,7 @@ std::array<Vec3, 8> Stage::corners_in_view(Box box) const {
   for (int axis = 0; axis < 3 && clip; ++axis) {
     box.min[axis] = std::max(box.min[axis], clip->min[axis]), box.max[axis] = std::min(box.max[axis], clip->max[axis]);
   }
+  for (int axis = 0; axis < 3; ++axis) box.min[axis] -= kFaceSlack, box.max[axis] += kFaceSlack;
   std::array<Vec3, 8> corners{};
   for (int row = 0; row < 3; ++row) corners[0][row] = dot(camera_rows_[row], box.min - eye);
   if (orthographic) corners[0][2] = 1;
@@ -248,23 +237,15 @@ double Stage::widest_pitch_in(const Box& box) const {
   return wider_pitch() * (length(farthest) + (1 << kCoarsest));  // A last step may reach that far outside.
 }
 
-// A ray that the vector kernel takes to lie in a face must lie in it here too, or no block would own it.
-StageRay Stage::ray_through(int column, int row, double steps_on) const {
-  const Vec3 aside = column_pitch * (column - centre_column) * axes.right + row_pitch * (centre_row - row) * axes.up;
-  const Vec3 direction = orthographic ? axes.forward : 1 / std::sqrt(1 + dot(aside, aside)) * (axes.forward + aside);
-  StageRay ray{};
-#pragma GCC unroll 3
-  for (int axis = 0; axis < 3; ++axis) {
-    const double scale = voxels_per_step[axis];
-    ray.direction[axis] = std::abs(direction[axis]) < kFlat ? 0 : direction[axis] * scale;
-    const double offset = orthographic ? aside[axis] * scale : 0;
-    // The long way from a distant eye is rounded alike for all scenes.
-    ray.start[axis] = steps_to_volume == 0 ? eye[axis] + offset
-                                           : std::fma(steps_to_volume, ray.direction[axis], eye_in_volume_[axis]) +
-                                                 offset - corner_[axis] * block_edge;
-    ray.start[axis] += (steps_on - steps_to_volume) * ray.direction[axis];
-  }
-  return std::isfinite(dot(ray.start, ray.direction)) ? ray : StageRay{{{-1, -1, -1}}, {}};
+VoxelRay Stage::ray_through(int column, int row) const {
+  return rays.through((column + 0.5) * pixels_.width / width_ - 0.5, (row + 0.5) * pixels_.height / height_ - 0.5);
+}
+
+bool Stage::passes_a_face(const VoxelRay& ray, int axis) const {
+  const double place = ray.start[axis] + time_before() * ray.direction[axis];
+  const double reach = longest_time() * std::abs(ray.direction[axis]) + kFaceSlack;
+  const std::array faces{std::round(place / block_edge) * block_edge, rays.drawn().min[axis], rays.drawn().max[axis]};
+  return std::ranges::any_of(faces, [&](double face) { return std::abs(face - place) <= reach; });
 }
 
 double Stage::longest_time() const {

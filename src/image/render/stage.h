@@ -17,17 +17,8 @@ struct alignas(4) Columns {
   int16_t first = 0, end = 0;
 };
 
-struct StageRay {
-  Vec3 start, direction;
-
-  Vec3 at(double time) const { return start + time * direction; }
-};
-
 class Stage {
  public:
-  // A position is uncertain by this share of the numbers that went into it.
-  static constexpr double kRounding = 5e-16;
-
   Stage(const Geometry& geometry, const View& view, const IndexBox& blocks);
 
   // Appends, front to back, the blocks that the stripe's rays may cross.
@@ -50,14 +41,17 @@ class Stage {
   // No ray leaves the scene later.
   double longest_time() const;
 
-  StageRay ray_through(int column, int row) const { return ray_through(column, row, skipped_steps); }
-  // Its time counts from so many steps after its true start.
-  StageRay ray_through(int column, int row, double steps_on) const;
+  // Unlike all else here, it is in the volume's coordinates, and its times are later by time_before().
+  VoxelRay ray_through(int column, int row) const;
+  double time_before() const { return skipped_steps - rays.steps_to_volume(); }
 
-  // What the cut leaves of a ray.
-  std::array<RaySpan, 2> kept_of(const StageRay& ray) const {
+  // Whether a ray that hardly moves along an axis may pass a face of a block or the clip box there, in this scene.
+  bool passes_a_face(const VoxelRay& ray, int axis) const;
+
+  // What the cut leaves of a ray, in that ray's times.
+  std::array<RaySpan, 2> kept_of(const VoxelRay& ray) const {
     constexpr RaySpan kWhole{0, 1e30};
-    return cutter ? cutter->keep(ray.start, ray.direction, kWhole) : std::array{kWhole, RaySpan{}};
+    return cutter ? cutter->keep(ray.start - low_corner, ray.direction, kWhole) : std::array{kWhole, RaySpan{}};
   }
 
   // Whether every ray keeps its place along an axis.
@@ -68,8 +62,9 @@ class Stage {
   bool orthographic;
   int block_edge;
   CameraAxes axes;
+  VoxelRays rays;
+  Vec3 low_corner{};  // In the volume.
   Vec3 eye{};
-  Vec3 nudge{};  // How far it was moved, so that no flat ray lies in a face.
   Vec3 voxels_per_step{};
   double step_length;  // In the dataset's units.
   double centre_column, centre_row;
@@ -77,7 +72,6 @@ class Stage {
   double row_pitch, column_pitch;
   // Whole steps of the coarsest level, so that every level's steps still end at whole times.
   double skipped_steps = 0;
-  double steps_to_volume;  // Of those, as many as every scene of the view skips.
   // The one of y and z along which a packet's samples lie closer together.
   int thin_axis = 2;
   std::optional<Box> clip;          // Only if it cuts the scene.
@@ -110,9 +104,10 @@ class Stage {
   Index3 corner_;       // The scene's lowest block.
   IndexBox unclipped_;  // The blocks that the clip box leaves, counted from there.
   Index3 nearest_{};    // Likewise. It may lie just outside the scene.
-  Vec3 size_{}, eye_in_volume_{};
+  Vec3 size_{};
   std::array<Vec3, 3> camera_rows_{};  // They turn an offset from the eye into steps to the right, up and forward.
-  int width_, height_;
+  int width_, height_;                 // In rays.
+  Size pixels_;
   PixelRange rows_{};  // Of the whole scene.
 };
 

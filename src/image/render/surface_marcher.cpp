@@ -23,23 +23,8 @@ Vec3 direction_of(const Vec3& v, const Vec3& otherwise) {
   return square > 0 ? 1 / std::sqrt(square) * v : otherwise;
 }
 
-struct CutRay : StageRay {
-  Vec3 slowness;
+struct CutRay : VoxelRay {
   std::array<RaySpan, 2> spans;
-
-  RaySpan span_in(const Box& box) const {
-    RaySpan inside{0, kNever};
-    for (int axis = 0; axis < 3; ++axis) {
-      if (direction[axis] == 0) {
-        if (start[axis] < box.min[axis] || start[axis] >= box.max[axis]) return {};
-        continue;
-      }
-      const double low = (box.min[axis] - start[axis]) * slowness[axis];
-      const double high = (box.max[axis] - start[axis]) * slowness[axis];
-      inside = {std::max(inside.from, std::min(low, high)), std::min(inside.to, std::max(low, high))};
-    }
-    return inside;
-  }
 };
 
 }  // namespace
@@ -55,11 +40,8 @@ class SurfaceMarcher::Tracer {
         work_(work),
         may_go_on_(may_go_on) {}
 
-  // A cropped brick can lie beside the clip box.
-  bool is_empty() const { return std::ranges::min(sampler_.bounds().max - sampler_.bounds().min) <= 0; }
-
   [[gnu::flatten]] void trace(const CutRay& ray, RayLight& light) const {
-    const RaySpan inside = ray.span_in(sampler_.bounds());
+    const RaySpan inside = sampler_.span_of(ray);
     if (inside.empty()) return;
     for (const RaySpan& kept : ray.spans) {
       RaySpan span{std::max(inside.from, kept.from), std::min({inside.to, kept.to, kLatest})};
@@ -80,7 +62,7 @@ class SurfaceMarcher::Tracer {
   // A step that meets a surface has an end in a cell of the brick that the surface crosses. So only those are sampled.
   void search(const CutRay& ray, const RaySpan& span, RayLight& light) const {
     const Brick& brick = *box_.brick;
-    const Vec3 place = sampler_.place_of(ray.at(span.from));
+    const Vec3 place = sampler_.place_of(sampler_.position_of(ray, span.from));
     Vec3 next{}, pace{};
     std::array<int64_t, 3> strides{1, brick.cells.size(0), int64_t{brick.cells.size(0)} * brick.cells.size(1)};
     Index3 cells_left{};
@@ -120,10 +102,9 @@ class SurfaceMarcher::Tracer {
   void walk(const CutRay& ray, const RaySpan& span, const RaySpan& part, Sample& reached, RayLight& light) const {
     const double step = sampler_.step(), per_step = 1 / step;
     const auto sample_at = [&](double time) -> Sample {
-      const bool is_end = time == span.from || time == span.to;
       ++work_.exact_steps;
       work_.effort += kEffortPerExactStep;
-      return {time, sampler_.value_at(is_end ? sampler_.onto_faces(ray.at(time)) : ray.at(time)),
+      return {time, sampler_.value_at(ray, time),
               reached.next_cut > time ? reached.next_cut : sampler_.next_cut(ray, time, span.to)};
     };
     const auto whole_time = [&](double time) {
@@ -153,12 +134,12 @@ class SurfaceMarcher::Tracer {
   void add_surface(const Surface& surface, const CutRay& ray, Sample front, Sample back, RayLight& light) const {
     const bool rises = front.value < back.value;
     for (int n = 0; n < kHalvings; ++n) {
-      const double time = (front.time + back.time) / 2, value = sampler_.value_at(ray.at(time));
+      const double time = (front.time + back.time) / 2, value = sampler_.value_at(ray, time);
       if (std::isnan(value)) break;
       ((value >= surface.value) == rises ? back : front) = {time, value};
     }
-    const Vec3 hit =
-        ray.at(front.time + (back.time - front.time) * ((surface.value - front.value) / (back.value - front.value)));
+    const Vec3 hit = sampler_.position_of(
+        ray, front.time + (back.time - front.time) * ((surface.value - front.value) / (back.value - front.value)));
     Vec3 slope{};
     for (int axis = 0; axis < 3; ++axis) {
       const auto beside = [&](double voxels) {
@@ -179,8 +160,8 @@ class SurfaceMarcher::Tracer {
   }
 
   void add_face(const CutRay& ray, double time, Vec3 normal, RayLight& light) const {
-    const Vec3 position = sampler_.onto_faces(ray.at(time));
-    const double value = sampler_.value_at(position);
+    const Vec3 position = sampler_.position_of(ray, time);
+    const double value = sampler_.value_at(ray, time);
     double opacity = 0;
     for (const Surface& surface : surfaces_) opacity = std::max(opacity, surface.fills(value) ? surface.opacity : 0);
     if (opacity == 0) return;
@@ -229,8 +210,8 @@ Work SurfaceMarcher::march(std::span<const BoxToDraw> boxes, const std::atomic<b
   rays.clear();
   for (int n = 0; n < std::ssize(stripe.quads) * kQuadPixels; ++n) {
     const auto [x, y] = pixel_of(stripe, n);
-    const StageRay ray = stage_.ray_through(x, y, stage_.steps_to_volume);  // So all scenes agree on its times.
-    rays.push_back({ray, {{1 / ray.direction[0], 1 / ray.direction[1], 1 / ray.direction[2]}}, stage_.kept_of(ray)});
+    const VoxelRay ray = stage_.ray_through(x, y);
+    rays.push_back({ray, stage_.kept_of(ray)});
   }
   Work work{.effort = kEffortPerSurfaceRay * rays.size()};
   double next_pause = kEffortBetweenPauses;
@@ -244,7 +225,6 @@ Work SurfaceMarcher::march(std::span<const BoxToDraw> boxes, const std::atomic<b
   };
   for (const BoxToDraw& box : boxes) {
     const Tracer tracer(*this, box, work, within_rays);
-    if (tracer.is_empty()) continue;
     for (int n = first_pixel_of(box.columns.first); n < first_pixel_of(box.columns.end) && may_go_on(); ++n) {
       RayLight light = RayLight::behind(stripe, n);
       const double before = light.transmittance;

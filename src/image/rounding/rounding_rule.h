@@ -5,16 +5,10 @@
 #include <array>
 #include <optional>
 
-#include "common/volume/geometry.h"
+#include "common/volume/voxel_rays.h"
 #include "image/rounding/sensitivity.h"
 
 namespace dlvr {
-
-// The picture's definition lets a sample that is this many voxels from a plane of voxel centres lie on it.
-constexpr double kOnPlane = 1e-9;
-
-// A ray whose direction has less than this along an axis is taken to have none.
-constexpr double kFlat = 1e-13;
 
 // A position comes from a ray's start, its direction and a time. Each is a float, and none is larger than the span.
 constexpr double kSlipPerSpan = 1.5 * kFloatRounding;

@@ -1,10 +1,8 @@
 #include "tools/verify/reference.h"
 
 #include <algorithm>
-#include <numbers>
 
 #include "common/base/check.h"
-#include "common/volume/far_places.h"
 #include "tools/verify/step_optics.h"
 
 namespace dlvr {
@@ -12,12 +10,6 @@ namespace {
 
 // Whatever lies behind this changes no pixel by a ten-thousandth of a level.
 constexpr double kNegligibleTransmittance = 1e-7;
-
-// A position is uncertain by this share of the numbers that went into it.
-constexpr double kRounding = 1e-15;
-
-// The picture's definition lets a sample that is this many voxels from a plane of centres lie on it.
-constexpr double kOnPlane = 1e-9;
 
 }  // namespace
 
@@ -33,18 +25,12 @@ Rgb Light::over(const Rgb& background) const {
 }
 
 Reference::Reference(const VoxelSource& source, const View& view, const VoxelSource* colours)
-    : source_(source), colours_(colours) {
-  DLVR_CHECK(colours || !view.colour_by);
-  const NearZero near(source.geometry(), view);
-  geometry_ = near.geometry(), view_ = near.view();
-  way_to_volume_ = steps_before_volume(geometry_, view_.camera) * std::ranges::min(geometry_.spacing);
+    : Reference(source, NearZero(source.geometry(), view), colours) {}
+
+Reference::Reference(const VoxelSource& source, const NearZero& near, const VoxelSource* colours)
+    : source_(source), colours_(colours), geometry_(near.geometry()), view_(near.view()), rays_(geometry_, view_) {
+  DLVR_CHECK(colours || !view_.colour_by);
   for (int axis = 0; axis < 3; ++axis) {
-    drawn_.min[axis] = geometry().origin[axis];
-    drawn_.max[axis] = geometry().origin[axis] + geometry().shape[axis] * geometry().spacing[axis];
-    if (view_.clip) {
-      drawn_.min[axis] = std::max(drawn_.min[axis], view_.clip->min[axis]);
-      drawn_.max[axis] = std::min(drawn_.max[axis], view_.clip->max[axis]);
-    }
     for (Level level = 0; level < kLevels; ++level) {
       level_shapes_[level][axis] = ((geometry().shape[axis] - 1) >> level) + 1;
     }
@@ -74,68 +60,50 @@ Rgb Reference::pixel(std::span<const Level> levels, double x, double y) const {
 }
 
 Reference::Ray Reference::ray_through(double x, double y) const {
-  const Camera& camera = view_.camera;
-  const Vec3 forward = unit(camera.target - camera.position);
-  const Vec3 right = unit(cross(forward, unit(camera.up)));
-  const Vec3 up = cross(right, forward);
-  const double rightward = (2 * (x + 0.5) / view_.width - 1) * view_.width / view_.height;
-  const double upward = 1 - 2 * (y + 0.5) / view_.height;
-  const Vec3 aside = rightward * right + upward * up;
-  if (camera.lens == Lens::orthographic)
-    return {camera.position + way_to_volume_ * forward + camera.opening / 2 * aside, forward};
-  const Vec3 direction = unit(forward + std::tan(camera.opening * std::numbers::pi / 360) * aside);
-  return {camera.position + way_to_volume_ * direction, direction};
+  Ray ray{rays_.through(x, y), {}, {}};
+  for (int axis = 0; axis < 3; ++axis) {
+    const double spacing = geometry().spacing[axis];
+    ray.start[axis] = geometry().origin[axis] + ray.in_voxels.start[axis] * spacing;
+    ray.direction[axis] = ray.in_voxels.direction[axis] * (spacing / std::ranges::min(geometry().spacing));
+  }
+  return ray;
 }
 
 std::vector<Crossing> Reference::crossings(double x, double y) const {
-  const auto [start, direction] = ray_through(x, y);
+  const Ray whole_ray = ray_through(x, y);
+  const VoxelRay& ray = whole_ray.in_voxels;
+  if (rays_.span_in(ray, rays_.drawn()).empty()) return {};
   const Index3 grid = geometry().grid().high;
-  double first = 0, last = INFINITY;
-  std::vector<double> cuts;
+  const double edge = geometry().block;
+  Index3 block{};
+  std::vector<std::pair<double, int>> faces{{HUGE_VAL, 0}};  // When the ray passes each, and along which axis.
   for (int axis = 0; axis < 3; ++axis) {
-    const double low = drawn_.min[axis] - start[axis], high = drawn_.max[axis] - start[axis];
-    if (low >= high || (direction[axis] == 0 && (low > 0 || high <= 0))) return {};
-    if (direction[axis] == 0) continue;
-    first = std::max(first, (direction[axis] > 0 ? low : high) / direction[axis]);
-    last = std::min(last, (direction[axis] > 0 ? high : low) / direction[axis]);
-    for (int n = 1; n < grid[axis]; ++n) {
-      const double face = geometry().origin[axis] + n * geometry().block * geometry().spacing[axis];
-      cuts.push_back((face - start[axis]) / direction[axis]);
-    }
+    const double speed = ray.direction[axis];
+    block[axis] = speed == 0 ? static_cast<int32_t>(ray.start[axis] / edge) : speed > 0 ? 0 : grid[axis] - 1;
+    for (int n = 1; n < grid[axis] && speed != 0; ++n) faces.emplace_back(ray.time_at(axis, n * edge), axis);
   }
-  cuts.push_back(last);
-  std::ranges::sort(cuts);
+  std::ranges::sort(faces);
 
   std::vector<Crossing> found;
-  for (const double cut : cuts) {
-    if (cut <= first || cut > last) continue;
-    const Vec3 middle = start + (first + cut) / 2 * direction - geometry().origin;
-    Index3 block;
-    for (int axis = 0; axis < 3; ++axis) {
-      const double index = std::floor(middle[axis] / (geometry().block * geometry().spacing[axis]));
-      block[axis] = static_cast<int32_t>(std::clamp(index, 0.0, grid[axis] - 1.0));
-    }
-    found.push_back({geometry().block_id(block), first, cut});
-    first = cut;
+  for (const auto& [_, axis] : faces) {
+    const Vec3 low{{block[0] * edge, block[1] * edge, block[2] * edge}};
+    const RaySpan inside = rays_.span_in(ray, overlap({low, low + Vec3{{edge, edge, edge}}}, rays_.drawn()));
+    if (!inside.empty()) found.push_back({geometry().block_id(block), inside.from, inside.to});
+    block[axis] += ray.direction[axis] > 0 ? 1 : -1;
   }
-  return found.empty() || (view_.cut.empty() && !view_.surfaces) ? found : after_cut({start, direction}, found);
+  return found.empty() || (view_.cut.empty() && !view_.surfaces) ? found : after_cut(whole_ray, found);
 }
 
 // Not finite if one of the eight voxels is not, even where its weight is zero.
 double Reference::sample(const Ray& ray, double t, Level level) const {
-  const Vec3 point = ray.start + t * ray.direction - geometry().origin;
+  const Vec3 point = rays_.sample_place(ray.in_voxels, t);
+  const Box& drawn = rays_.drawn();
   Vec3 places{}, cells{};
   for (int axis = 0; axis < 3; ++axis) {
-    const double edge = geometry().spacing[axis] * (1 << level);
-    // A sample that only rounding keeps from a plane of centres lies on it. It uses the cell above, unless that is past
-    // a face of the volume or the clip box.
-    const double doubt = kRounding * (std::abs(ray.start[axis]) + t + std::abs(geometry().origin[axis]));
-    double place = point[axis] / edge - 0.5, below = std::floor(place);
-    if (std::abs(place - std::round(place)) <= std::min(doubt / edge, kOnPlane)) {
-      place = std::round(place);
-      below = drawn_.max[axis] - geometry().origin[axis] - point[axis] <= doubt ? place - 1 : place;
-    }
-    places[axis] = place, cells[axis] = below;
+    const double inside = std::clamp(point[axis], drawn.min[axis], drawn.max[axis]);
+    places[axis] = inside / (1 << level) - 0.5;
+    // A sample on a plane of centres uses the cell above, unless that is past a face of the volume or the clip box.
+    cells[axis] = inside == drawn.max[axis] ? std::ceil(places[axis]) - 1 : std::floor(places[axis]);
   }
   return interpolate(source_, level, places, cells);
 }
@@ -143,7 +111,7 @@ double Reference::sample(const Ray& ray, double t, Level level) const {
 double Reference::sample_at(const VoxelSource& source, const Vec3& point, Level level) const {
   Vec3 places{}, cells{};
   for (int axis = 0; axis < 3; ++axis) {
-    const double place = (point[axis] - geometry().origin[axis]) / (geometry().spacing[axis] * (1 << level)) - 0.5;
+    const double place = point[axis] / (1 << level) - 0.5;
     places[axis] = std::abs(place - std::round(place)) <= kOnPlane ? std::round(place) : place;
     cells[axis] = std::floor(places[axis]);
   }
@@ -177,7 +145,7 @@ double Reference::interpolate(const VoxelSource& source, Level level, const Vec3
 
 void Reference::march(const Ray& ray, const Crossing& crossing, Level level, Light& light) const {
   if (light.transmittance < kNegligibleTransmittance) return;
-  const double step = (1 << level) * std::ranges::min(geometry().spacing);
+  const double step = 1 << level, step_length = std::ranges::min(geometry().spacing);
   double t = crossing.enter, front = sample(ray, t, level);
   if (view_.surfaces && crossing.face) meet_face(ray, {t, front}, *crossing.face, level, light);
   for (auto multiple = static_cast<int64_t>(t / step) + 1; t < crossing.leave; ++multiple) {
@@ -189,8 +157,8 @@ void Reference::march(const Ray& ray, const Crossing& crossing, Level level, Lig
       meet_surfaces(ray, {t, front}, {end, back}, level, light);
     } else if (has_data) {
       const StepOptics optics = step_optics(view_.transfer, front, back);
-      const double alpha = -std::expm1(-optics.opacity * ((end - t) / view_.transfer.unit_length));
-      const Rgb colour = colour_at(ray.start + (t + end) / 2 * ray.direction, level, optics.colour);
+      const double alpha = -std::expm1(-optics.opacity * ((end - t) * step_length / view_.transfer.unit_length));
+      const Rgb colour = colour_at(rays_.sample_place(ray.in_voxels, (t + end) / 2), level, optics.colour);
       light.add_behind({{alpha * colour[0], alpha * colour[1], alpha * colour[2]}, 1 - alpha});
     }
     t = end;

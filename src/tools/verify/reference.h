@@ -1,11 +1,12 @@
-// The picture's definition, followed plainly in double precision. It shares no drawing code with the ray
-// caster, so that a bug cannot approve itself.
+// The picture's definition, followed plainly in double precision. With the ray caster it shares only the rays and their
+// tie-breaks, so that a bug in drawing cannot approve itself.
 #pragma once
 
 #include <span>
 #include <vector>
 
-#include "common/view/view.h"
+#include "common/volume/far_places.h"
+#include "common/volume/voxel_rays.h"
 #include "tools/verify/voxel_source.h"
 
 namespace dlvr {
@@ -21,8 +22,8 @@ struct Light {
   Rgb over(const Rgb& background) const;
 };
 
-// The part of a ray that lies in one block, the volume and the clip box, and is not cut away, as distances from the
-// ray's start.
+// The part of a ray that lies in one block, the volume and the clip box, and is not cut away, in the times of
+// VoxelRays.
 struct Crossing {
   BlockId block = 0;
   double enter = 0, leave = 0;
@@ -56,12 +57,17 @@ class Reference {
   const Geometry& geometry() const { return geometry_; }
 
  private:
+  // In the dataset's units. Its times are those of `in_voxels`.
   struct Ray {
+    VoxelRay in_voxels;
     Vec3 start, direction;
   };
 
+  Reference(const VoxelSource& source, const NearZero& near, const VoxelSource* colours);
+
   Ray ray_through(double x, double y) const;
   double sample(const Ray& ray, double t, Level level) const;
+  // Points are in level-0 voxels.
   double sample_at(const VoxelSource& source, const Vec3& point, Level level) const;
   // `places` count voxels from the first one's centre, and `cells` are the whole numbers that they follow.
   double interpolate(const VoxelSource& source, Level level, const Vec3& places, const Vec3& cells) const;
@@ -82,9 +88,8 @@ class Reference {
   const VoxelSource* colours_;
   Geometry geometry_;
   View view_;
-  double way_to_volume_ = 0;  // A distant camera's rays start after this much of their way.
+  VoxelRays rays_;
   bool shows_alpha_ = false;
-  Box drawn_;  // The volume inside the clip box.
   std::array<Index3, kLevels> level_shapes_{};
 };
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/volume/picture_kind.h"
 #include "tools/verify/reference.h"
 #include "tools/verify/step_optics.h"
 
@@ -29,7 +30,7 @@ struct Stretch {
       if (starts_on_it ? !owns_plane : depth < 0) leave.t = -HUGE_VAL;
       return;
     }
-    Meeting meeting{depth / speed};
+    Meeting meeting{depth / speed / step};
     if (!starts_on_it) meeting.normal = (speed > 0 ? -1 : 1) * normal;
     if (speed < 0 && meeting.t > enter.t) enter = meeting;
     if (speed > 0 && meeting.t < leave.t) leave = meeting;
@@ -45,7 +46,7 @@ struct Stretch {
     }
   }
 
-  bool counts() const { return leave.t - enter.t > kShortestStretch * step; }
+  bool counts() const { return leave.t - enter.t > kShortestStretch; }
 
   Vec3 start, direction, spacing;
   double step = std::ranges::min(spacing);
@@ -61,12 +62,13 @@ Vec3 to_lamp(const View& view) {
 }  // namespace
 
 std::vector<Crossing> Reference::after_cut(const Ray& ray, const std::vector<Crossing>& whole) const {
+  const Box bounds = drawn_box(geometry_, view_);
   Stretch drawn{ray.start, ray.direction, geometry().spacing};
   for (const CutPlane& plane : view_.cut.planes) drawn.keep_behind(plane);
-  drawn.keep_inside(drawn_, drawn_);
+  drawn.keep_inside(bounds, bounds);
   std::vector<Stretch> kept{drawn};
   if (Stretch gap = drawn; view_.cut.box) {
-    gap.keep_inside(*view_.cut.box, drawn_);
+    gap.keep_inside(*view_.cut.box, bounds);
     if (gap.counts()) {
       kept[0].leave = gap.enter;
       kept.emplace_back(drawn).enter = gap.leave;
@@ -77,7 +79,7 @@ std::vector<Crossing> Reference::after_cut(const Ray& ray, const std::vector<Cro
     for (const Crossing& block : whole) {
       const double enter = std::max(part.enter.t, block.enter), leave = std::min(part.leave.t, block.leave);
       // A face is drawn by the first block that has more than a sliver behind it.
-      const bool is_passed_over = view_.surfaces && leave - part.enter.t <= kShortestStretch * part.step;
+      const bool is_passed_over = view_.surfaces && leave - part.enter.t <= kShortestStretch;
       if (enter < leave && part.counts() && !is_passed_over)
         found.push_back({block.block, enter, leave, std::exchange(part.enter.normal, {})});
     }
@@ -93,7 +95,8 @@ void Reference::meet_face(const Ray& ray, const End& entry, const Vec3& normal, 
     if (surface.fill == (entry.value >= surface.value ? Solid::above : Solid::below))
       opacity = std::max(opacity, surface.opacity);
   }
-  const Rgb colour = colour_at(ray.start + entry.t * ray.direction, level, colour_of(surfaces.faces, entry.value));
+  const Rgb colour =
+      colour_at(rays_.sample_place(ray.in_voxels, entry.t), level, colour_of(surfaces.faces, entry.value));
   const double share = opacity * (1 - surfaces.lighting.diffuse / 3 * (1 - dot(normal, to_lamp(view_))));
   light.add_behind({{share * colour[0], share * colour[1], share * colour[2]}, 1 - opacity});
 }
@@ -110,7 +113,7 @@ void Reference::meet_surfaces(const Ray& ray, const End& front, const End& back,
       if (std::isfinite(value)) (value < surface.value ? below : above) = {t, value};
     }
     const double t = std::lerp(below.t, above.t, (surface.value - below.value) / (above.value - below.value));
-    const Vec3 hit = ray.start + t * ray.direction;
+    const Vec3 hit = rays_.sample_place(ray.in_voxels, t);
     const auto value_at = [&](const Vec3& point) {
       const double value = sample_at(source_, point, level);
       return std::isfinite(value) ? value : surface.value;
@@ -118,8 +121,8 @@ void Reference::meet_surfaces(const Ray& ray, const End& front, const End& back,
     Vec3 gradient{};
     for (int axis = 0; axis < 3; ++axis) {
       Vec3 half{};
-      half[axis] = geometry().spacing[axis] * (1 << level) / 2;
-      gradient[axis] = (value_at(hit + half) - value_at(hit - half)) / (2 * half[axis]);
+      half[axis] = (1 << level) / 2.0;
+      gradient[axis] = (value_at(hit + half) - value_at(hit - half)) / geometry().spacing[axis];
     }
     const Vec3 uphill = gradient == Vec3{} ? ray.direction : unit(gradient);
     const double cosine = dot(uphill, ray.direction);
