@@ -49,12 +49,8 @@ build/tests/render_test --gtest_filter='*Random*' --gtest_shuffle --gtest_repeat
 
 `RandomFramesTest` draws fields of every magnitude, with fills, labels and no data, from the tiles that a holder would read.
 
-It also draws odd views: from on, or down to 10⁻¹¹ voxels beside, faces, edges and corners, at opacities of up to 10¹². With other
-seeds about one in 40,000 of those fails. Its picture then hangs on the last bit of a position in double precision, which
-the two renderers [round differently](bugs/rays-a-hair-from-a-face.md).
-
-Two faithful renderers can differ by tens of levels at such a ray: one within about 10⁻⁹ voxels of a face or edge, or one in a plane of voxel centres
-whose neighbours differ by over 15 decades. Move the camera a little, or load a huge fill value with `--fill`.
+It also draws odd views: from on, or down to 10⁻¹¹ voxels beside, faces, edges and corners, at opacities of up to 10¹².
+Such a picture can hang on the last bit of a double, so the two renderers [share their rays](bugs/rays-a-hair-from-a-face.md).
 
 ## The bits that tiles leave out
 

@@ -39,7 +39,7 @@ None of the first survey's frames now costs, or is predicted to cost, 1.3 times 
 of thin shells still do at level 0, two of them only in the prediction.
 
 With unequal cells, views exactly along a wide axis fell under the whole bound on contrast, and layers were predicted at up to 23 times the effort of floats. The rule now works out how far steps keep from the planes
-if a cell is a whole number of steps long. Otherwise steps may end near any plane, and no looser bound was found. `PrecisionTest.KnownIssueAViewAlongCellsOfAnyLengthStaysInSinglePrecision` is expected to fail.
+if a cell is a whole number of steps long. Otherwise [each block looks at its own planes](bugs/steep-peak-takes-doubles.md).
 
 ## Predicting it
 

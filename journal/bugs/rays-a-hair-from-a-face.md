@@ -1,20 +1,22 @@
-# A ray a hair from a face has no one reference
+# A ray a hair from a face missed its reference
 
-**Open, and no fix is possible.** The ray caster's developer, a model, found it with `OddViewsTest`.
+The ray caster's developer, a model, found it with `OddViewsTest`.
 
-**How it shows.** Of 900,000 views from on or within 10⁻² to 10⁻¹¹ voxels of faces, edges and corners, 27 had a pixel over 0.3 of a level from the plain renderer's, and the worst was 40 off.
-Such a ray runs almost along a face, or nicks an edge at an opacity of 10⁵ or more.
+**How it showed.** Of 720,000 views from on or within 10⁻² to 10⁻¹¹ voxels of faces, edges and corners, 38 had a pixel over 0.3 of a level from the plain renderer's, and the worst was 242 off.
+Such a ray runs almost along a face, or nicks a block at an opacity of 10⁵ or more.
 
-**Cause.** The pixel hangs on the last bits of a double, and two ways of working out one ray round differently.
+**Causes.**
 
-| views | what was found |
-|---|---|
-| 24 | Moving the camera by one last bit, of its own coordinates or of a block's edge, changes the plain renderer's own pixel by as much as the error, and often by over 100 levels. |
-| 1 | The same, at four last bits. |
-| 1 | The ray nicks a corner for 1.5·10⁻⁵ voxels, and the camera's last bits change the pixel by 2.6 levels. The error is 14. |
-| 1 | The ray passes exactly through an edge. The ray caster has that right, and the plain renderer's rounding nicks a third block. |
+- The pixel hangs on the last bits of a double. The ray caster worked in voxels from its scene's corner, and the reference in the dataset's units, each with its own tie-breaks.
+- The reference found a stretch's block by its midpoint, which can round onto the face.
+- Culling left a hundredth of a pixel for rounding. For a block 10⁻¹⁰ voxels from the eye that is less than a last bit.
 
-**Why no fix is possible.** The picture is defined in double precision, but not down to the order of the operations. Two faithful renderers can therefore differ at such a pixel by more than twice the margin, and then no frame is within 1 of both.
-Copying the plain renderer's arithmetic would only hide that from `dlvr verify`.
+**Fix.** `VoxelRays` gives both renderers their rays, times at faces and samples' places, with [one set of tie-breaks](../../docs/internals/ray-caster.md#ties).
+The kernel hands a ray to the marcher in doubles if it passes a face at so small a slope that a last bit would show. Culling also leaves 10⁻⁹ voxels. None of those views fails now, nor any of 1,200,000 others.
 
-**Test.** `OddViewsKnownIssue.ALastBitOfTheCameraChangesTheReferenceLittle` is expected to fail.
+**Cost.** A mistake in aiming would now be in both renderers. The reference's own tests, against pictures worked out by formula, guard that.
+A third renderer that rounds in another order can still differ at such a pixel.
+
+**Wrong guess.** This page once said that no fix was possible, since the camera's last bit moved the reference as far as the error. That hid the second and third causes.
+
+**Tests.** `OddViewsTest.PixelsThatHangOnALastBitEqualTheReference` and `ALastBitOfTheCameraChangesTheReferenceLittle`, and `TiedViewsTest`.

@@ -9,6 +9,7 @@ namespace {
 // A step is at most a voxel long, so both its samples lie in a box of this many cells a side.
 constexpr int kCellsPerStep = 2;
 constexpr size_t kMostSteepBoxes = 256;
+constexpr ValueRange kNoValues{std::numeric_limits<float>::infinity(), -std::numeric_limits<float>::infinity()};
 
 IndexBox with_border(IndexBox box) {
   for (int axis = 0; axis < 3; ++axis) box.low[axis] -= kBorder, box.high[axis] += kBorder;
@@ -16,7 +17,7 @@ IndexBox with_border(IndexBox box) {
 }
 
 ValueRange range_of(const Brick& brick, const IndexBox& cells) {
-  ValueRange range{std::numeric_limits<float>::infinity(), -std::numeric_limits<float>::infinity()};
+  ValueRange range = kNoValues;
   for (int z = cells.low[2]; z < cells.high[2]; ++z) {
     for (int y = cells.low[1]; y < cells.high[1]; ++y) {
       const int64_t first = brick.cells.offset({cells.low[0], y, z});
@@ -36,8 +37,35 @@ IndexBox voxels_of(const Brick& brick, IndexBox cells) {
   return cells;
 }
 
+// Of all that a step can reach, if one of its samples mixes a voxel of the brick with the next along an axis.
+ValueRange range_around(const Voxels& voxels, const Index3& at, int axis) {
+  constexpr int kReach = 2;
+  IndexBox near;
+  for (int n = 0; n < 3; ++n) {
+    near.low[n] = voxels.box.low[n] + std::max(at[n] - kReach + (n == axis), 0);
+    near.high[n] = std::min(voxels.box.low[n] + at[n] + kReach + 1, voxels.box.high[n]);
+  }
+  ValueRange range = kNoValues;
+  for (int z = near.low[2]; z < near.high[2]; ++z) {
+    for (int y = near.low[1]; y < near.high[1]; ++y) {
+      for (const float value : std::span(voxels.values).subspan(voxels.box.offset({near.low[0], y, z}), near.size(0)))
+        range = {std::min(range.low, value), std::max(range.high, value)};  // Both pass over NaN.
+    }
+  }
+  return range;
+}
+
 // Whether no two neighbours in some cells differ by more than a step can bear.
-bool is_smooth(const Brick& brick, const IndexBox& cells, const Sensitivity& values, double most_change) {
+bool is_smooth(const Brick& brick, const IndexBox& cells, const Optics& optics, const Sensitivity& values,
+               const Rounding& rounding) {
+  const double most_change = rounding.most_change(values);
+  // The steepest part of a peak is often too far from the values that show for one step to reach both.
+  const auto is_steep = [&](const Index3& at, int axis, float one, float other) {
+    if (!(values.change_between(one, other) > most_change)) return false;
+    const ValueRange range = range_around(brick.voxels, at, axis);
+    const Sensitivity near = optics.sensitivities.over(range.low, range.high);
+    return near.change_between(one, other) > rounding.most_change(near);
+  };
   const IndexBox& box = brick.voxels.box;
   const int64_t strides[] = {1, box.size(0), int64_t{box.size(0)} * box.size(1)};
   Index3 first{}, last{};
@@ -50,7 +78,7 @@ bool is_smooth(const Brick& brick, const IndexBox& cells, const Sensitivity& val
       for (at[0] = first[0]; at[0] <= last[0]; ++at[0]) {
         const float* voxel = &brick.voxels.values[at[0] + at[1] * strides[1] + at[2] * strides[2]];
         for (int axis = 0; axis < 3; ++axis) {
-          if (at[axis] < last[axis] && values.change_between(*voxel, voxel[strides[axis]]) > most_change) return false;
+          if (at[axis] < last[axis] && is_steep(at, axis, *voxel, voxel[strides[axis]])) return false;
         }
       }
     }
@@ -68,7 +96,7 @@ bool allows_cells(const Brick& brick, const IndexBox& cells, const Optics& optic
   if (most_change < 0) return false;
   const int axis = std::ranges::max({2, 1, 0}, {}, [&](int n) { return cells.size(n); });
   if (cells.size(axis) <= kCellsPerStep) {
-    if (is_smooth(brick, cells, values, most_change)) return true;
+    if (is_smooth(brick, cells, optics, values, rounding)) return true;
     if (steep) steep->push_back(voxels_of(brick, cells));
     return steep && steep->size() <= kMostSteepBoxes;
   }

@@ -1,5 +1,4 @@
 // Fields, functions and views that single precision cannot draw.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
@@ -346,16 +345,14 @@ TEST_P(PrecisionTest, OnlyTheRaysNearAnAxisTakeDoubles) {
   }
 }
 
-// An expected failure. The picture is right, but slow.
-TEST_P(PrecisionTest, KnownIssueAViewAlongCellsOfAnyLengthStaysInSinglePrecision) {
+TEST_P(PrecisionTest, AViewAlongCellsOfAnyLengthStaysInSinglePrecision) {
   const auto [slats, view] = wide_slats(4.7);
   const double share = share_in_doubles(slats, view, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(share, 0), "share");
+  EXPECT_EQ(share, 0);
   EXPECT_LT(worst(slats, view), 0.3);
 }
 
-// An expected failure. The picture is right, but one steep voxel takes its whole block to doubles.
-TEST_P(PrecisionTest, KnownIssueACloseViewOfASteepPeakStaysInSinglePrecision) {
+TEST_P(PrecisionTest, ACloseViewOfASteepPeakStaysInSinglePrecision) {
   const auto peak_up_to = [](double top) {
     return WholeVolume(kCube, [&](const Index3& at) { return std::min(top, 1e6 * std::pow(radius(at) + 0.1, -4)); });
   };
@@ -364,7 +361,7 @@ TEST_P(PrecisionTest, KnownIssueACloseViewOfASteepPeakStaysInSinglePrecision) {
   EXPECT_EQ(share_in_doubles(peak_up_to(2000), view, 0), 0);
   const WholeVolume peak = peak_up_to(1e10);
   const double share = share_in_doubles(peak, view, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(share, 0), "share");
+  EXPECT_EQ(share, 0);
   EXPECT_LT(worst(peak, view), 0.3);
 }
 

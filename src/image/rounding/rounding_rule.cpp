@@ -104,7 +104,7 @@ RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const Sen
     const double cosine = std::max(std::abs(axes.forward[axis]), 1 / std::hypot(1.0, corner));
     const double radius = kNearAxis * view.height / (2 * axes.half_height);
     pixels_near_axis_ = std::max(pixels_near_axis_, std::numbers::pi * radius * radius / std::pow(cosine, 3));
-    const double doubt = tilt * (corner + tilt * farthest_);
+    const double doubt = doubt_of_steps_[axis] = tilt * (corner + tilt * farthest_);
     from_steps_[axis] = clearance_from_steps(axis, doubt);
     // If a voxel is a whole number of steps long, all planes keep as clear of them as the first few.
     const double drift = std::abs(std::remainder(geometry.spacing[axis], step_)) * geometry.shape[axis];
@@ -113,12 +113,13 @@ RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const Sen
 }
 
 // If steps end on many planes, they end on one of any few that follow each other.
-RoundingRule::Clearance RoundingRule::clearance_from_steps(int axis, double doubt) const {
+RoundingRule::Clearance RoundingRule::clearance_from_steps(int axis, double doubt, std::optional<int> block) const {
   constexpr int kPlanes = 8;
   Clearance clearance = kFarFromPlanes;
   for (Level level = 0; level < kLevels; ++level) {
     const double step = step_ * (1 << level), edge = geometry_.spacing[axis] * (1 << level);
-    for (int plane = 0; plane < kPlanes; ++plane) {
+    const int voxels = geometry_.block >> level, first = block ? *block * voxels - 1 : 0;
+    for (int plane = first; plane < first + (block ? voxels + 2 : kPlanes); ++plane) {
       const double steps = (geometry_.origin[axis] - eye_[axis] + (plane + 0.5) * edge) / step;
       clearance[level] = std::min(clearance[level], std::max(0.0, std::abs(steps - std::round(steps)) - doubt / step));
     }
@@ -167,11 +168,14 @@ RoundingRule::Leeway RoundingRule::leeway_in(const Index3& block) const {
     if (high >= drawn_.max[axis]) narrow(leeway.on_faces, on_high_face_[axis]);
   }
   const Vec3 aside = tilts_ ? *tilts_ : distances_from_axes(gaps);
-  const auto nearest = std::ranges::min_element(aside) - aside.begin();
+  const auto nearest = static_cast<int>(std::ranges::min_element(aside) - aside.begin());
   leeway.sideways = tilts_ ? nudge_ : nudge_ * std::sqrt(dot(gaps, gaps));
   leeway.along_axis = nudge_ * aside[nearest];
   leeway.on_axis = on_axis_[nearest];
   leeway.from_steps = from_steps_[nearest];
+  // If steps drift against the planes, they end near only a few of them.
+  if (tilts_ && leeway.on_axis != leeway.from_steps)
+    leeway.on_axis = clearance_from_steps(nearest, doubt_of_steps_[nearest], block[nearest]);
   for (int axis = 0; gaps == Vec3{} && axis < 3; ++axis) {
     narrow(leeway.on_faces, at_eye_[axis]);
     if (!tilts_) narrow(leeway.on_axis, on_axis_[axis]), narrow(leeway.from_steps, from_steps_[axis]);

@@ -75,7 +75,8 @@ class RoundingRule {
  private:
   Clearance clearance_of(int axis, double place) const;
   // The steps' ends may be up to `doubt` from those of a ray from the eye along the axis.
-  Clearance clearance_from_steps(int axis, double doubt) const;
+  // The planes are those that a block's samples can reach, or else the first few.
+  Clearance clearance_from_steps(int axis, double doubt, std::optional<int> block = {}) const;
 
   Clearance clearance_of_cut(const Box& block) const;
 
@@ -92,6 +93,7 @@ class RoundingRule {
   std::optional<Vec3> tilts_;
   // By axis.
   std::array<Clearance, 3> on_low_face_{}, on_high_face_{}, on_axis_{}, from_steps_{}, at_eye_{};
+  Vec3 doubt_of_steps_{};
 };
 
 }  // namespace dlvr
