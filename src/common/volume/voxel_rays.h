@@ -20,6 +20,15 @@ constexpr double kPositionRounding = 5e-16;
 // A point that only rounding keeps from a voxel's face or centre lies on it.
 double in_voxels(const Geometry& geometry, const Vec3& point, int axis);
 
+// A surface's gradient is taken over this many voxels either way. From a hit on a voxel's face, a whole half would end
+// on planes of centres, where either cell could count.
+constexpr double kGradientReach = 0.5 - 1e-7;
+
+// Samples that only rounding keeps apart have none, or its noise would turn a normal beside huge values.
+inline double rise_between(double from, double to) {
+  return std::abs(to - from) > 1e-14 * std::abs(from) ? to - from : 0;
+}
+
 struct VoxelRay {
   Vec3 start, direction;
   Vec3 slowness;  // 1 / direction

@@ -80,7 +80,7 @@ class BoxSampler {
     for (int axis = 0; axis < 3; ++axis) {
       const double inside = std::max(std::min(position[axis], bounds_.max[axis]), bounds_.min[axis]);
       // Mixing from the nearest voxel keeps its digits beside a huge one that has almost no weight.
-      const auto nearest = static_cast<int64_t>((inside - first_centre_[axis]) * per_step_ + 0.5);
+      const auto nearest = static_cast<int64_t>((inside - first_centre_[axis] + step_ / 2) * per_step_);
       const double centre = first_centre_[axis] + static_cast<double>(nearest) * step_;
       const int64_t is_below = int64_t{inside < centre} | int64_t{centre == bounds_.max[axis]};
       weight[axis] = std::abs(inside - centre) * per_step_;

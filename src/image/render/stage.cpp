@@ -43,10 +43,9 @@ std::optional<RayCutter> cutter_for(const Geometry& geometry, const View& view, 
   if (!cut.touches(bounds)) return std::nullopt;
   // In voxels, a face that the cut shares with a block or the clip box has the same bits in both.
   Cut near = cut.touching(bounds);
-  const Index3 corner = geometry.voxels_of(blocks).low;
   for (CutPlane& plane : near.planes) plane.normal = unit(plane.normal);
   for (int axis = 0; axis < 3; ++axis) {
-    const auto move = [&](Vec3& point) { point[axis] = in_voxels(geometry, point, axis) - corner[axis]; };
+    const auto move = [&](Vec3& point) { point[axis] = in_voxels(geometry, point, axis); };
     for (CutPlane& plane : near.planes) move(plane.point), plane.normal[axis] *= geometry.spacing[axis];
     if (near.box) move(near.box->min), move(near.box->max);
   }

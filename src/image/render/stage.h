@@ -51,7 +51,7 @@ class Stage {
   // What the cut leaves of a ray, in that ray's times.
   std::array<RaySpan, 2> kept_of(const VoxelRay& ray) const {
     constexpr RaySpan kWhole{0, 1e30};
-    return cutter ? cutter->keep(ray.start - low_corner, ray.direction, kWhole) : std::array{kWhole, RaySpan{}};
+    return cutter ? cutter->keep(ray.start, ray.direction, kWhole) : std::array{kWhole, RaySpan{}};
   }
 
   // Whether every ray keeps its place along an axis.
@@ -75,7 +75,7 @@ class Stage {
   // The one of y and z along which a packet's samples lie closer together.
   int thin_axis = 2;
   std::optional<Box> clip;          // Only if it cuts the scene.
-  std::optional<RayCutter> cutter;  // It knows the volume's and the clip box's faces too. Its normals are in voxels.
+  std::optional<RayCutter> cutter;  // It knows the volume's and the clip box's faces too. It takes VoxelRays.
 
  private:
   struct HalfSpace;

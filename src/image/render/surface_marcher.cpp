@@ -148,7 +148,8 @@ class SurfaceMarcher::Tracer {
         const double value = sampler_.value_in(*box_.brick, position);
         return std::isnan(value) ? surface.value : value;
       };
-      slope[axis] = (beside(0.5) - beside(-0.5)) * marcher_.stage_.voxels_per_step[axis];
+      slope[axis] =
+          rise_between(beside(-kGradientReach), beside(kGradientReach)) * marcher_.stage_.voxels_per_step[axis];
     }
     const Vec3 back_along = to_viewer(ray);
     const Rgb colour = box_.colouring ? box_.colouring->colour_at(sampler_, box_, hit) : surface.colour;

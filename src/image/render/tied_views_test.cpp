@@ -88,10 +88,10 @@ class TiedViews {
   Geometry geometry_;
 };
 
-// Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
-TEST(TiedViewsTest, EqualTheReference) {
-  TiedViews tied(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1);
-  for (int n = 0; n < 20; ++n) {
+void expect_right_views(uint32_t seed) {
+  SCOPED_TRACE(seed);
+  TiedViews tied(seed);
+  for (int n = 0; n < 10; ++n) {
     const WholeVolume volume = tied.volume();
     for (int k = 0; k < 100; ++k) {
       const View view = tied.view();
@@ -106,6 +106,17 @@ TEST(TiedViewsTest, EqualTheReference) {
     }
   }
 }
+
+// Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
+TEST(TiedViewsTest, EqualTheReference) {
+  expect_right_views(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1);
+}
+
+// Each of these seeds has one such view.
+TEST(TiedViewsTest, AHitOnABlocksFaceBesideNoData) { expect_right_views(22); }
+TEST(TiedViewsTest, ASurfaceThatJustTouchesACut) { expect_right_views(66); }
+TEST(TiedViewsTest, ARayThatEntersASolidAtAnEdge) { expect_right_views(79); }
+TEST(TiedViewsTest, AHitBetweenTwoHugeValues) { expect_right_views(88); }
 
 }  // namespace
 }  // namespace dlvr

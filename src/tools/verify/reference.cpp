@@ -60,10 +60,9 @@ Rgb Reference::pixel(std::span<const Level> levels, double x, double y) const {
 }
 
 Reference::Ray Reference::ray_through(double x, double y) const {
-  Ray ray{rays_.through(x, y), {}, {}};
+  Ray ray{rays_.through(x, y), {}};
   for (int axis = 0; axis < 3; ++axis) {
     const double spacing = geometry().spacing[axis];
-    ray.start[axis] = geometry().origin[axis] + ray.in_voxels.start[axis] * spacing;
     ray.direction[axis] = ray.in_voxels.direction[axis] * (spacing / std::ranges::min(geometry().spacing));
   }
   return ray;

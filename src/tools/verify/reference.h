@@ -57,10 +57,9 @@ class Reference {
   const Geometry& geometry() const { return geometry_; }
 
  private:
-  // In the dataset's units. Its times are those of `in_voxels`.
   struct Ray {
     VoxelRay in_voxels;
-    Vec3 start, direction;
+    Vec3 direction;  // In the dataset's units, of length 1.
   };
 
   Reference(const VoxelSource& source, const NearZero& near, const VoxelSource* colours);

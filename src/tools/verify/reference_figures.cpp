@@ -23,14 +23,18 @@ struct Meeting {
 struct Stretch {
   void keep_behind(const CutPlane& plane, bool owns_plane = true) {
     const Vec3 normal = unit(plane.normal);
-    const double speed = dot(direction, normal), depth = dot(plane.point - start, normal);
-    const double voxel = std::hypot(normal[0] * spacing[0], normal[1] * spacing[1], normal[2] * spacing[2]);
-    const bool starts_on_it = std::abs(depth) <= kOnFace * voxel;
-    if (std::abs(speed) * step < kLeastApproach * voxel) {
+    Vec3 point{}, slope{};  // In voxels.
+    for (int axis = 0; axis < 3; ++axis)
+      point[axis] = in_voxels(*geometry, plane.point, axis), slope[axis] = normal[axis] * geometry->spacing[axis];
+    slope = unit(slope);
+    // The order of these sums is RayCutter's, since a last bit decides which of two faces a ray enters at their edge.
+    const double speed = dot(slope, ray.direction), depth = dot(slope, point) - dot(slope, ray.start);
+    const bool starts_on_it = std::abs(depth) <= kOnFace;
+    if (std::abs(speed) < kLeastApproach) {
       if (starts_on_it ? !owns_plane : depth < 0) leave.t = -HUGE_VAL;
       return;
     }
-    Meeting meeting{depth / speed / step};
+    Meeting meeting{depth / speed};
     if (!starts_on_it) meeting.normal = (speed > 0 ? -1 : 1) * normal;
     if (speed < 0 && meeting.t > enter.t) enter = meeting;
     if (speed > 0 && meeting.t < leave.t) leave = meeting;
@@ -48,8 +52,8 @@ struct Stretch {
 
   bool counts() const { return leave.t - enter.t > kShortestStretch; }
 
-  Vec3 start, direction, spacing;
-  double step = std::ranges::min(spacing);
+  const Geometry* geometry;
+  VoxelRay ray;
   Meeting enter{0}, leave{HUGE_VAL};
 };
 
@@ -63,7 +67,7 @@ Vec3 to_lamp(const View& view) {
 
 std::vector<Crossing> Reference::after_cut(const Ray& ray, const std::vector<Crossing>& whole) const {
   const Box bounds = drawn_box(geometry_, view_);
-  Stretch drawn{ray.start, ray.direction, geometry().spacing};
+  Stretch drawn{&geometry_, ray.in_voxels};
   for (const CutPlane& plane : view_.cut.planes) drawn.keep_behind(plane);
   drawn.keep_inside(bounds, bounds);
   std::vector<Stretch> kept{drawn};
@@ -121,8 +125,8 @@ void Reference::meet_surfaces(const Ray& ray, const End& front, const End& back,
     Vec3 gradient{};
     for (int axis = 0; axis < 3; ++axis) {
       Vec3 half{};
-      half[axis] = (1 << level) / 2.0;
-      gradient[axis] = (value_at(hit + half) - value_at(hit - half)) / geometry().spacing[axis];
+      half[axis] = (1 << level) * kGradientReach;
+      gradient[axis] = rise_between(value_at(hit - half), value_at(hit + half)) / geometry().spacing[axis];
     }
     const Vec3 uphill = gradient == Vec3{} ? ray.direction : unit(gradient);
     const double cosine = dot(uphill, ray.direction);
