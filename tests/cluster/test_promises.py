@@ -112,16 +112,16 @@ def test_the_holders_logs_bear_out_every_event_and_no_forged_one(start_cluster: 
     well = next(holder for holder in record.cluster.holders if holder not in homes)
     record.post(VIEW)
     with record.outage("pause", *homes):
-        timed_out = record.post(afresh(VIEW) | {"limit_ms": 1000})
+        stalled = record.post(afresh(VIEW) | {"limit_ms": 1000})
     record.cluster.wait_until_serving()
     with record.outage("kill", *homes):
         failed = record.post(afresh(VIEW))
-    assert "timeout" in {event["kind"] for event in events_of(timed_out)}
+    assert {event["kind"] for event in events_of(stalled)} == {"failure"}
     assert {event["holder"] for event in events_of(failed)} == {home.id for home in homes}
     assert broken_promises(record, *TRUTH) == []
 
     events_of(failed)[0]["holder"] = well.id
-    events_of(timed_out)[0] |= {"kind": "timeout", "holder": well.id, "blocks": [21]}
+    events_of(stalled)[0] |= {"kind": "timeout", "holder": well.id, "blocks": [21]}
     flaws = [line.split(": ")[1] for line in check_events(record)]
     assert flaws == ["its holder was never asked", "its holder was well"]
 

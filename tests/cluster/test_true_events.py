@@ -45,3 +45,14 @@ def test_no_timeout_names_orders_that_a_narrow_link_has_held_up(start_cluster: S
 
     # The frame may be refused until the links are free again.
     assert any(is_held_up(timestep) for timestep in range(1, 9))
+
+
+def test_holders_that_are_cut_off_get_no_timeouts_for_orders_on_their_way(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.run("synth", "--dataset", "nova", "--shape", 16, "--block", 16)
+    wait_for(lambda: cluster.call("POST", "/v1/frames", VIEW).status == 200, "a first frame")
+    for holder in cluster.holders:
+        cluster.fault("cut", holder)
+    answer = cluster.call("POST", "/v1/frames", afresh(VIEW))
+    assert answer.status == 200, answer.body
+    assert {event["kind"] for event in manifest_of(answer.body)["events"]} == {"failure"}

@@ -181,9 +181,15 @@ Time Delivery::drawing_deadline(FrameId id) const {
   return latest_start(frame, frame.bytes) - std::max(needed, for_stall + compose_time(frame) / 2);
 }
 
-// It holds if the picture has 3/4 of the bytes of the frame's last one.
+Time Delivery::surely_up(FrameId id) const {
+  const Frame& frame = frames_.at(id);
+  return frame.ticket.due - kStallAllowance - link_of(frame).known_time_to_send(0) * 3 / 2;
+}
+
+// The picture is taken to have 3/4 of the bytes of the frame's last one.
 Time Delivery::earliest_timeout(FrameId id) const {
   const Frame& frame = frames_.at(id);
+  if (surely_up(id) + compose_time(frame) + reserve_.margin() <= latest_start(frame, frame.bytes)) return surely_up(id);
   const size_t bytes = frame.sample.is_guess ? 0 : frame.sample.bytes;
   return frame.ticket.due - kStallAllowance - link_of(frame).known_time_to_send(bytes) * 3 / 2;
 }
@@ -199,7 +205,9 @@ bool Delivery::put(FrameId id, Png png, const Source& source, Time now) {
   reserve_.note_composed(frame.shot.pixels(source.grid), now - source.taken);
   if (source.is_sketch && !source.has_timeouts) sizes_.note_sketch(frame.shot, source.grid, png.bytes);
   frame.sample = {png.bytes, source.grid, source.is_sketch, false};
-  const Duration delivery = now - source.taken + link_of(frame).known_time_to_send(png.bytes);
+  // No event rests on the link's width, since a client that once read slowly has made it seem narrow.
+  const Duration delivery =
+      now - source.taken + link_of(frame).known_time_to_send(source.says_time_is_up ? 0 : png.bytes);
   if (source.has_timeouts && source.taken < frame.ticket.due - kStallAllowance - 2 * delivery) {
     reserve(frame, png.bytes);
     return false;

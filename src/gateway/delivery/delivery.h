@@ -36,8 +36,9 @@ class Delivery {
     RayGrid grid = 0;
     bool is_sketch = false;
     Time taken;
-    bool has_timeouts = false;  // Of work that was still out, which are true only if the frame's time had run out.
-    bool is_anothers = false;   // It was taken at another frame's deadline.
+    bool has_timeouts = false;     // Work was still out.
+    bool says_time_is_up = false;  // As in Picture.
+    bool is_anothers = false;      // It was taken at another frame's deadline.
   };
 
   // What the frames of one user, and of all users, may hold in partial images.
@@ -69,7 +70,9 @@ class Delivery {
   RayGrid expect_pass(FrameId frame, RayGrid grid, Time now);
   // When its picture must be taken. Ask again at every tick: the answer may move later as well as earlier.
   Time drawing_deadline(FrameId frame) const;
-  // From when its time has surely run out, by what has been measured of its way out.
+  // From when its time has run out, however wide its client's link is.
+  Time surely_up(FrameId frame) const;
+  // The same, or sooner if the link as measured could carry no PNG that is taken then.
   Time earliest_timeout(FrameId frame) const;
 
   // Whether a PNG that is there already can leave in time, and hurt no other frame. If so, time is kept for it.

@@ -8,6 +8,7 @@
 
 #include "common/base/machine.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/receipts.h"
 #include "image/composite/compose.h"
 
 namespace dlvr {
@@ -16,8 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kIdleTick = 100ms;
-// A longer one was measured behind a queue.
-constexpr Duration kLongestRoundTrip = 400ms;
+// A holder is heard only at the end of a TLS record, and other connections' records share its link.
+constexpr double kBytesBetweenWords = 64 << 10;
 
 int thread_count(int most) { return std::clamp<int>(usable_cores(), 2, most); }
 
@@ -118,8 +119,8 @@ void FrameService::take_news(const FleetMember& from, HolderNews& news) {
   model.note_load(from.id, news.load, std::move(news.bricks), now);
   model.holders()[from.id].round_trip = from.round_trip;
   const Duration delay = lines_[from.id].transit.delay_of(news.sent, news.read);
-  lines_[from.id].receipts.note_taken(news.orders_taken.value_or(UINT64_MAX),
-                                      news.read - std::min(from.round_trip, kLongestRoundTrip));
+  model.holders()[from.id].is_silent = false;
+  lines_[from.id].receipts.note_taken(news.orders_taken.value_or(UINT64_MAX));
   note_receipts(from.id);
   if (news.went_first) model.link.note_queue(from.id, delay, now);
   for (TaskResult& result : news.results) {
@@ -186,19 +187,22 @@ void FrameService::write(HolderId holder, Connection& to, const Protobuf& messag
 }
 
 void FrameService::note_receipts(HolderId holder) {
-  HolderModel& model = scheduler_.fleet().holders()[holder];
-  model.lacks_orders_from = lines_[holder].receipts.lacking_from();
-  model.unconfirmed_from = lines_[holder].receipts.unconfirmed_from();
+  scheduler_.fleet().holders()[holder].unconfirmed_from = lines_[holder].receipts.unconfirmed_from();
 }
 
-// On a narrow link even heartbeats wait. A holder whose other bytes come has not stalled, so its silence excuses
-// nothing.
-void FrameService::note_missing_receipts() {
+// A silence counts only while the gateway itself runs, and its link has room.
+void FrameService::note_silences(Time now) {
+  if (now < silences_noted_ + kSilenceCheck) return;
+  FleetModel& model = scheduler_.fleet();
+  const bool has_stalled = now - std::exchange(silences_noted_, now) > kIdleTick + 2 * kSilenceCheck;
+  if (has_stalled || model.link.is_full(now) || model.link.is_congested(now)) listening_since_ = now;
   for (size_t id = 0; id < lines_.size(); ++id) {
-    const FleetMember* member = lines_[id].receipts.is_awaited() ? fleet_.find(static_cast<HolderId>(id)) : nullptr;
-    if (!member || !member->connection) continue;
-    lines_[id].receipts.note_taken(0, member->connection->last_heard() - 2 * kHeartbeat - kLongestRoundTrip);
-    note_receipts(member->id);
+    HolderModel& holder = model.holders()[id];
+    const Time since = now - kTellingSilence - from_seconds(kBytesBetweenWords * holder.link_s_per_byte);
+    const bool has_no_news = std::max(holder.last_heard, listening_since_) < since;
+    const FleetMember* member = has_no_news ? fleet_.find(static_cast<HolderId>(id)) : nullptr;
+    holder.is_silent =
+        member && member->connection && member->connection->last_heard() < since && lines_[id].receipts.have_all_left();
   }
 }
 
@@ -217,13 +221,13 @@ Async<> FrameService::keep_ticking() {
       const Duration before = std::exchange(used, cpu_time(CLOCK_THREAD_CPUTIME_ID));
       scheduler_.fleet().loop.note_busy(to_seconds(used - before));
       measured = Clock::now();
-      note_missing_receipts();
     }
     tick_timer_.expires_after(scheduler_.frame_count() ? Scheduler::kTick : kIdleTick);
     co_await tick_timer_.async_wait(asio::as_tuple(asio::use_awaitable));
     LinkModel& link = scheduler_.fleet().link;
     link.note_bytes(node_.endpoint().take_frame_bytes_heard(), Clock::now());
     if (link.is_congested(Clock::now())) fleet_.note_congestion();
+    note_silences(Clock::now());
     scheduler_.tick(Clock::now());
     sharing_.tick(Clock::now());
     pacer_.release(scheduler_.pngs_sent_by(), Clock::now());

@@ -50,7 +50,7 @@ class FrameService : public FrameSource, private SchedulerHost {
   void send(HolderId holder, const Message& message, size_t paced_bytes = 0);
   void write(HolderId holder, Connection& to, const Protobuf& message);
   void note_receipts(HolderId holder);
-  void note_missing_receipts();
+  void note_silences(Time now);
   Async<> keep_ticking();
 
   Node& node_;
@@ -60,6 +60,7 @@ class FrameService : public FrameSource, private SchedulerHost {
   LinkProbe link_probe_;
   LoanDesk loan_desk_{node_, scheduler_.fleet().loans};
   std::deque<Line> lines_;  // By HolderId.
+  Time silences_noted_, listening_since_;
   OrderPacer pacer_;
   Counter &results_, &result_bytes_;
   asio::steady_timer tick_timer_;

@@ -9,28 +9,28 @@ using namespace std::chrono_literals;
 
 constexpr Time kStart = Time() + 1h;
 
-TEST(OrderReceipts, AnOrderIsLackingUntilItLeavesAndOnceItIsOverdue) {
+TEST(OrderReceipts, AnOrderIsUnconfirmedUntilItsHolderHasCountedIt) {
   OrderReceipts receipts;
   receipts.note_ordered(kStart);
   receipts.note_ordered(kStart + 1s);
-  EXPECT_EQ(receipts.lacking_from(), kStart);
   receipts.note_written();
-  EXPECT_EQ(receipts.lacking_from(), kStart + 1s);
+  EXPECT_FALSE(receipts.have_all_left());
   receipts.note_written();
-  receipts.note_taken(0, kStart);
-  EXPECT_EQ(receipts.lacking_from(), Time::max());
-  receipts.note_taken(1, kStart + 3s);
-  EXPECT_EQ(receipts.lacking_from(), kStart + 1s);
-  receipts.note_taken(2, kStart + 4s);
-  receipts.note_taken(1, kStart + 3s);  // A report can be overtaken.
-  EXPECT_EQ(receipts.lacking_from(), Time::max());
+  EXPECT_TRUE(receipts.have_all_left());
+  receipts.note_taken(0);
+  EXPECT_EQ(receipts.unconfirmed_from(), kStart);
+  receipts.note_taken(1);
+  EXPECT_EQ(receipts.unconfirmed_from(), kStart + 1s);
+  receipts.note_taken(2);
+  receipts.note_taken(1);  // A report can be overtaken.
+  EXPECT_EQ(receipts.unconfirmed_from(), Time::max());
 }
 
 TEST(OrderReceipts, AHolderCannotTakeMoreThanWasWritten) {
   OrderReceipts receipts;
   receipts.note_ordered(kStart);
-  receipts.note_taken(99, kStart + 1s);
-  EXPECT_EQ(receipts.lacking_from(), kStart);
+  receipts.note_taken(99);
+  EXPECT_EQ(receipts.unconfirmed_from(), kStart);
 }
 
 }  // namespace

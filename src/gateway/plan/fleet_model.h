@@ -46,9 +46,9 @@ struct HolderModel {
   Backlog processor, disk, link;
   std::array<double, 2> usual_wait_s{};  // Of the last few seconds, by kHolders and kDisks.
   Time last_booked, last_heard;
-  Time lacks_orders_from = Time::max();  // What was booked then or later is known not to have reached it.
-  Time unconfirmed_from = Time::max();   // It has not said that it has that.
-  std::array<Style, 16> styles{};        // The last that it was sent, as many as a connection keeps.
+  Time unconfirmed_from = Time::max();  // It has not said that it has what was booked then or later.
+  bool is_silent = false;               // Its orders have left, and it has sent nothing for kTellingSilence.
+  std::array<Style, 16> styles{};       // The last that it was sent, as many as a connection keeps.
   KnownBricks bricks;
 
   // Whether its last report took the place of all bookings.

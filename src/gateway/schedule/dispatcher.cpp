@@ -4,6 +4,7 @@
 #include <bit>
 #include <functional>
 
+#include "common/protocol/receipts.h"
 #include "gateway/plan/colours.h"
 
 namespace dlvr {
@@ -330,30 +331,56 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids) 
   return events;
 }
 
-std::vector<Event> Dispatcher::events(DrawingId id, Time now) const {
+bool Dispatcher::lacks_receipts(DrawingId id, Time now) const {
+  const Drawing& drawing = drawings_[id];
+  const auto is_unheard_of = [&](size_t n) {
+    const HolderModel& holder = fleet_.holders()[attempts_[n].holder];
+    return attempts_[n].sent >= holder.unconfirmed_from && !holder.is_silent &&
+           holder.last_heard + kTellingSilence + kSilenceCheck > times_.finish;
+  };
+  if (drawing.attempts.empty() || drawing.excuse() != Excuse::none) return false;
+  const Attempt& first = attempts_[drawing.attempts.front()];
+  return now > first.sent + fleet_.holders()[first.holder].round_trip + 2 * kReceiptWithin &&
+         std::ranges::all_of(drawing.attempts, is_unheard_of);
+}
+
+std::vector<TaskFailure> Dispatcher::excuses(DrawingId id, Time now) const {
   const Drawing& drawing = drawings_[id];
   std::vector<TaskFailure> failures = drawing.failures;
+  // Work that is still out is named early only if nothing else will do, since the picture may be lost by it.
+  const auto will_do = [&](const TaskFailure& failure) {
+    return failure.ended <= now &&
+           failure.excuse >= (failure.kind == EventKind::timeout ? Excuse::early : Excuse::full);
+  };
+  const bool is_explained = now < times_.surely_up && !times_.last_joined && std::ranges::any_of(failures, will_do);
   for (const size_t n : drawing.attempts) {
     const Attempt& attempt = attempts_[n];
-    // Nothing stands behind a sketch, so it also names a silent holder, to which the work has really gone.
+    if (is_explained || !attempt.owed || !has_voxels(attempt)) continue;
     const HolderModel& holder = fleet_.holders()[attempt.holder];
-    const bool has_arrived =
-        attempt.sent < holder.lacks_orders_from && (is_sketch_ || attempt.sent < holder.unconfirmed_from);
-    if (!attempt.owed || !has_arrived || !has_voxels(attempt)) continue;
-    failures.push_back(
-        {EventKind::timeout, attempt.holder, attempt.sent, now, attempt.priority, excuse_of_running(attempt)});
+    const bool has_arrived = attempt.sent < holder.unconfirmed_from;
+    // Nothing stands behind a sketch, so it cannot wait until a silent holder counts as failed.
+    const bool has_stalled = is_sketch_ && holder.is_silent && (!has_arrived || now < times_.surely_up);
+    if (!has_stalled && !has_arrived) continue;
+    failures.push_back({has_stalled ? EventKind::failure : EventKind::timeout, attempt.holder, attempt.sent,
+                        has_stalled ? now : Time::max(), attempt.priority, excuse_of_running(attempt)});
   }
   std::erase_if(failures, [](const TaskFailure& failure) { return failure.excuse == Excuse::hopeless; });
   if (failures.empty()) return {};
   const Excuse best =
       drawing.replicas_failed ? Excuse::full : std::ranges::max(failures, {}, &TaskFailure::excuse).excuse;
   std::erase_if(failures, [best](const TaskFailure& failure) { return failure.excuse < best; });
+  return failures;
+}
+
+std::vector<Event> Dispatcher::events(DrawingId id, const std::vector<TaskFailure>& excuses, Time now) const {
+  if (excuses.empty()) return {};
+  const Drawing& drawing = drawings_[id];
   std::array<std::vector<BlockId>, kLevels> blocks;
   for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
     blocks[drawing.estimate.cuts.level(entry.rank)].push_back(ranked_view_.ranking()[entry.rank].id);
   }
   std::vector<Event> events;
-  for (const TaskFailure& failure : failures) {
+  for (const TaskFailure& failure : excuses) {
     for (Level level = 0; level < kLevels; ++level) {
       const auto add = [&](EventKind kind, bool are_lacking) {
         Event event{kind, fleet_.name(failure.holder), level};

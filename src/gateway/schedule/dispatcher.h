@@ -26,7 +26,7 @@ enum class Excuse : uint8_t {
 struct TaskFailure {
   EventKind kind = EventKind::timeout;
   HolderId holder = 0;
-  Time sent, ended;
+  Time sent, ended;  // The latter is Time::max() if it ends with the frame's time.
   Priority priority = Priority::normal;
   Excuse excuse = Excuse::full;
   std::vector<BlockId> lacking;  // In rising order. For these a timeout is a failure.
@@ -115,8 +115,12 @@ class Dispatcher {
   // For a block whose colours are lost, those are the colours' holders.
   void blame_replicas(DrawingId id, Time now);
 
-  // The record of why the drawing is not complete, if the frame's time runs out now. Work that had no hope leaves none.
-  std::vector<Event> events(DrawingId id, Time now) const;
+  // Whether all its orders' receipts are overdue, and the frame ends before any of those holders counts as stalled.
+  bool lacks_receipts(DrawingId id, Time now) const;
+  // Why the drawing is not complete, if the frame's time runs out now. Work that had no hope excuses nothing.
+  std::vector<TaskFailure> excuses(DrawingId id, Time now) const;
+  // The record of those.
+  std::vector<Event> events(DrawingId id, const std::vector<TaskFailure>& excuses, Time now) const;
   // The rest of that record, for all these drawings: the failed holders that were not asked.
   std::vector<Event> unsent_events(const std::vector<DrawingId>& ids) const;
 

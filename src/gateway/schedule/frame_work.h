@@ -31,6 +31,7 @@ class FrameWork {
   // What it needs in all, if its holders have shown that it cannot be drawn in time with however few rays.
   std::optional<Duration> failing_sketch() const;
   bool is_sketch_overdue(Time now) const;
+  bool sketch_lacks_receipts(Time now) const { return sketch_ && sketch_->lacks_receipts(now); }
   bool sketch_lacks_places() const { return !kept_ && !taken_ && sketch_ && sketch_->lacks_places(); }
 
   // Lets it refine from `from` on if it has a picture, and from `anyway` on without.

@@ -376,6 +376,11 @@ bool Pass::is_failing() const {
   return is_stuck_ || (surprise() > 2 && begun_ + duration() > times_.finish && !is_on_pace);
 }
 
+bool Pass::lacks_receipts(Time now) const {
+  return std::ranges::any_of(
+      slots_, [&](const Slot& slot) { return slot.is_open && dispatcher_.lacks_receipts(slot.planned, now); });
+}
+
 Picture Pass::picture(Time now) const {
   const RankedView& ranked_view = *frame_.ranked_view;
   Picture picture{.cuts = plan_.cuts, .summary = summary(now)};
@@ -400,12 +405,14 @@ Picture Pass::picture(Time now) const {
     picture.error_of_holes += drawing ? 0 : planned.estimate.missing_error;
     picture.has_holes |= !drawing;
     undone.push_back(slot.planned);
-    std::vector<Event> events = dispatcher_.events(slot.planned, now);
+    const std::vector<TaskFailure> excuses = dispatcher_.excuses(slot.planned, now);
+    std::vector<Event> events = dispatcher_.events(slot.planned, excuses, now);
     if (events.empty() && !planned.replicas_failed) {
       for (const RankedView::Entry& entry : ranked_view.entries(planned.estimate.piece))
         without_event.push_back(entry.rank);
     }
     picture.has_timeouts |= slot.is_open && !events.empty();
+    picture.says_time_is_up |= std::ranges::count(excuses, Time::max(), &TaskFailure::ended) > 0;
     std::ranges::move(events, std::back_inserter(manifest.events));
   }
   std::ranges::move(dispatcher_.unsent_events(undone), std::back_inserter(manifest.events));

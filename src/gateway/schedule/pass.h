@@ -42,6 +42,8 @@ class Pass {
   bool is_failing() const;
   // Whether a block is on none of its remembered holders, and may well be on others.
   bool lacks_places() const { return lacks_places_; }
+  // Whether a piece would be left with neither a picture nor an event, should its holders stay silent.
+  bool lacks_receipts(Time now) const;
   const Overdue& overdue() const { return dispatcher_.tally().overdue; }
   double effort_bias() const { return dispatcher_.effort_bias(); }
   // How long it takes in all, going by those answers.

@@ -17,6 +17,7 @@ struct FrameTimes {
   Time earliest_timeout;     // Holders are given until this at least.
   double rescue_factor = 0;  // See Tuning::rescue.
   std::optional<Time> last_joined;  // If it draws for other frames, which then set its times: when the last came.
+  Time surely_up;                   // As in Delivery.
 
   bool is_hurried() const { return finish - arrived < 3 * kHiccup; }
   // From here on, whatever is still out gets a backup.

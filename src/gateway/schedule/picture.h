@@ -15,9 +15,10 @@ struct Picture {
   // The mean squared error that its backups and holes add to the plan's, and the part of that which is from holes.
   double added_error = 0, error_of_holes = 0;
   bool has_holes = false;
-  bool is_excused = true;     // Events cover its holes, and every block that is coarser than a less important one.
-  bool has_timeouts = false;  // Of work that is still out.
-  std::string summary;        // For the log.
+  bool is_excused = true;        // Events cover its holes, and every block that is coarser than a less important one.
+  bool has_timeouts = false;     // Of work that is still out.
+  bool says_time_is_up = false;  // An event is true only if the frame's time has run out.
+  std::string summary;           // For the log.
 };
 
 }  // namespace dlvr

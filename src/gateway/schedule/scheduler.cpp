@@ -212,6 +212,7 @@ void Scheduler::update_times(Frame& frame) {
   if (frame.times.last_joined) return;
   frame.times.finish = delivery_.drawing_deadline(frame.id);
   frame.times.earliest_timeout = delivery_.earliest_timeout(frame.id);
+  frame.times.surely_up = delivery_.surely_up(frame.id);
 }
 
 void Scheduler::refine(Frame& frame, Time now) {
@@ -234,11 +235,13 @@ void Scheduler::advance(Frame& frame, Time now) {
     const Duration lacking = std::max(frame.times.arrived + *needed, now + *needed / 2) - frame.times.finish;
     if (refuse_in_time(frame, std::max(lacking, frame.times.finish - now), *needed, now)) return;
   }
-  // Its limit has passed with no sketch, and this is the last moment at which it can end without holes.
-  const Duration age = now - frame.times.arrived;
-  if (!has_png && work.is_sketch_overdue(now) && age > frame.request.limit_ms * 1ms &&
-      !delivery_.can_refuse(frame.id, now + 2 * kTick) && refuse_in_time(frame, age, age, now))
-    return;
+  // This is the last moment at which it can end without holes.
+  if (!has_png && work.is_sketch_overdue(now) && delivery_.can_refuse(frame.id, now) &&
+      !delivery_.can_refuse(frame.id, now + 2 * kTick)) {
+    const Duration age = now - frame.times.arrived;
+    if ((age > frame.request.limit_ms * 1ms || work.sketch_lacks_receipts(now)) && refuse_in_time(frame, age, age, now))
+      return;
+  }
   if (std::optional<Picture> picture = work.take_picture(now)) {
     // Holes that no fault explains are not shown if the frame has another way to end, or should have had one.
     const bool is_unfinished = picture->has_holes && picture->has_timeouts && !has_png;
@@ -248,7 +251,8 @@ void Scheduler::advance(Frame& frame, Time now) {
       if (work.is_over()) give_up(frame, now);
       return;
     }
-    frame.composing = {picture->cuts.grid, picture->cuts.is_coarsest() && !has_png, now, picture->has_timeouts};
+    frame.composing = {picture->cuts.grid, picture->cuts.is_coarsest() && !has_png, now, picture->has_timeouts,
+                       picture->says_time_is_up};
     picture->due = delivery_.due(frame.id);
     picture->manifest.request = frame.request;
     picture->manifest.seq = frame.seq;

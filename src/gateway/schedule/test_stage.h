@@ -123,6 +123,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   Duration send_time{}, ask_time{};
   Duration next_compose_time{};  // The clock jumps by this while the next picture is composed.
   double client_bytes_per_s = INFINITY;
+  double link_is_wider_by = 1;  // Than that, which is all that the scheduler knows.
   size_t png_bytes = 0;
   double png_bytes_per_ray = 0;  // On top of those.
   double ray_error = 0;          // What each picture shows.
@@ -195,7 +196,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   }
 
   void frame(std::optional<int64_t> seq, bool final, std::string png) override {
-    drained = std::max(drained, now) + from_seconds(png.size() / client_bytes_per_s);
+    drained = std::max(drained, now) + from_seconds(png.size() / client_bytes_per_s / link_is_wider_by);
     const auto& [manifest, arrived] = composed_[std::stoul(png)];
     Violations violations;
     check_order_rule(manifest, violations);

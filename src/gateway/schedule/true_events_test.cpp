@@ -8,12 +8,12 @@ using namespace std::chrono_literals;
 
 using TrueEvents = ScriptedScheduler;
 
-TEST_F(TrueEvents, NoTimeoutNamesAnOrderThatIsKnownNotToHaveArrived) {
+TEST_F(TrueEvents, NoTimeoutNamesAnOrderThatHasNoReceipt) {
   request(std::nullopt);
   run_for(50ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
   const SentTask stuck = open_tasks().at(0);
   const BlockId block = timestep.facts->geometry.block_id(stuck.task.blocks.low);
-  scheduler.fleet().holders()[stuck.holder].lacks_orders_from = kTestStart;
+  scheduler.fleet().holders()[stuck.holder].unconfirmed_from = kTestStart;
   const Manifest& manifest = run_to_end(only_draw(
       [&](const SentTask& task) { return task.holder != stuck.holder && level_in(task, block) != stuck.finest(); }));
   EXPECT_THAT(manifest.levels, testing::Not(testing::Contains(kMissing)));
@@ -28,6 +28,53 @@ TEST_F(TrueEvents, AWholeFrameNamesOnlyOrdersThatWereConfirmed) {
   const Manifest& manifest = run_to_end(only_draw([&](const SentTask& task) { return level_in(task, block) != 0; }));
   EXPECT_THAT(manifest.levels, testing::Not(testing::Contains(kMissing)));
   EXPECT_THAT(manifest.events, testing::IsEmpty());
+}
+
+TEST_F(TrueEvents, HolesAreFailuresOfSilentHoldersAndNoTimeoutsOfOrdersOnTheirWay) {
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.unconfirmed_from = holder.last_heard = kTestStart;
+  request(std::nullopt);
+  run_for(500ms, none_answers);
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.is_silent = true;
+  const Manifest& manifest = run_to_end(none_answers);
+  EXPECT_THAT(manifest.events, testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(manifest.events, testing::Each(testing::Field(&Event::kind, EventKind::failure)));
+}
+
+TEST_F(TrueEvents, AFrameThatIsTooShortToTellWhyItHasNoReceiptsIsRefusedInTime) {
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.unconfirmed_from = holder.last_heard = kTestStart;
+  request(std::nullopt, 300);
+  run_for(200ms, none_answers);
+  EXPECT_THAT(kinds_for(std::nullopt), testing::ElementsAre(Received::refusal));
+}
+
+// The stage holds each timeout against the time that the delivery really takes.
+TEST_F(TrueEvents, NoTimeoutIsEarlyOnALinkThatIsWiderThanMeasured) {
+  png_bytes = 200'000;
+  link_is_wider_by = 100;
+  const BlockId block = ranked_view->ranking().front().id;
+  const Script one_block_is_late = only_draw([&](const SentTask& task) { return level_in(task, block) != 0; });
+  for (const double measured : {625e3, 4e6}) {
+    client_bytes_per_s = measured;
+    request(std::nullopt);
+    EXPECT_THAT(run_to_end(one_block_is_late).levels, testing::Not(testing::Contains(kMissing)));
+    request(std::nullopt);
+    run_for(2200ms, none_answers);
+    EXPECT_EQ(scheduler.frame_count(), 0);
+  }
+}
+
+TEST_F(TrueEvents, ASlowLinkKeepsThePassWhoseLateWorkWasHandedBackOnce) {
+  png_bytes = 200'000;
+  client_bytes_per_s = 625e3;
+  const BlockId block = ranked_view->ranking().front().id;
+  bool is_first = true;
+  request(std::nullopt);
+  const Manifest& manifest = run_to_end([&](const SentTask& task) -> std::optional<ResultKind> {
+    if (level_in(task, block) != 0) return ResultKind::drawn;
+    return std::exchange(is_first, false) ? std::optional(ResultKind::declined) : std::nullopt;
+  });
+  EXPECT_THAT(manifest.levels, testing::Contains(0));
+  EXPECT_THAT(manifest.events, testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(TrueEvents, AFailedLoanIsNoTimeoutOfItsBorrower) {

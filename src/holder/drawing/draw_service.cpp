@@ -9,6 +9,7 @@
 #include "common/base/machine.h"
 #include "common/base/secret.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/receipts.h"
 #include "common/protocol/region_wire.h"
 
 namespace dlvr {
@@ -25,6 +26,10 @@ constexpr Duration kReviewPausePerTask = std::chrono::microseconds(20),
 
 // A connection stays in `gateways_` until its work is cancelled, so its address is not used again before that.
 Requester requester_of(const ConnectionPtr& connection) { return reinterpret_cast<uintptr_t>(connection.get()); }
+
+bool is_hurried_sketch(const Task& task) {
+  return task.priority == Priority::urgent && task.time_left < 2 * kTellingSilence;
+}
 
 // The holder's own record, which manifests' events can be held against. A task's time is what the gateway could
 // have expected of an idle holder.
@@ -161,6 +166,7 @@ void DrawService::take_order(const ConnectionPtr& from, const wire::Order& messa
   ++gateway->second.orders_taken;
   Order order = gateway->second.decoder.decode(message);
   if (spdlog::should_log(spdlog::level::debug)) log_tasks(from->peer().name, order, load());
+  if (std::ranges::any_of(order.tasks, is_hurried_sketch)) spawn(node_.loop(), confirm_orders(gateway->first));
   uplink_.make_way();
   std::vector<std::shared_ptr<Job>> borrowing;
   const size_t queued = draw_threads_.with_queue([&](DrawQueue& queue) {
@@ -184,6 +190,17 @@ Async<> DrawService::review_orders(Duration pause, Requester first) {
   for (auto& [requester, other] : gateways_) {
     if (requester != first) tell_load(other, news);
   }
+}
+
+// Brings a heartbeat forward, unless an answer has carried the receipt by then.
+Async<> DrawService::confirm_orders(Requester requester) {
+  const Time taken = Clock::now();
+  co_await sleep_for(kReceiptWithin);
+  const auto gateway = gateways_.find(requester);
+  if (gateway == gateways_.end() || gateway->second.last_told > taken) co_return;
+  const Throttle::Exemption exemption(throttle_);
+  tell_load(gateway->second, Told(load()));
+  co_await asio::post(node_.loop(), asio::use_awaitable);
 }
 
 Async<> DrawService::borrow_for(std::shared_ptr<Job> job) {

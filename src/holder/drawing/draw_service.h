@@ -55,6 +55,7 @@ class DrawService {
   void welcome(const ConnectionPtr& connection);
   void take_order(const ConnectionPtr& from, const wire::Order& message);
   Async<> review_orders(Duration pause, Requester first);
+  Async<> confirm_orders(Requester requester);
   Async<> borrow_for(std::shared_ptr<Job> job);
   void decline_late();
   void cancel(const ConnectionPtr& from, const wire::Cancel& message);

@@ -1,0 +1,15 @@
+// How soon a holder confirms its orders, and so what its silence means.
+#pragma once
+
+#include "common/base/time.h"
+
+namespace dlvr {
+
+// Its heartbeats leave no gap as long as this, so a holder that sends nothing for so long has stalled or is cut off.
+constexpr Duration kTellingSilence = std::chrono::milliseconds(500);
+// A sketch with less than twice that time left is confirmed within this, and other orders by the next heartbeat.
+constexpr Duration kReceiptWithin = std::chrono::milliseconds(40);
+// A gateway looks for such silences this often.
+constexpr Duration kSilenceCheck = std::chrono::milliseconds(50);
+
+}  // namespace dlvr
