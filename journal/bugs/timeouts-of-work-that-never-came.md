@@ -28,6 +28,6 @@ An order that had left for a holder that then said nothing was still a `timeout`
 
 **Cost.** A finer pass is dropped if a block of it is coarse only for orders without a receipt. A busy holder's receipt can take 0.4 s.
 
-**Still open.** A frame with holes can name an order that is still on its way. [Early timeouts](time-kept-for-the-way-out-goes-unused.md) are as they were.
+Frames with holes, and early timeouts, were [fixed later](timeouts-rest-on-guesses.md).
 
 **Test.** `TrueEvents.AWholeFrameNamesOnlyOrdersThatWereConfirmed`

@@ -189,8 +189,11 @@ Time Delivery::surely_up(FrameId id) const {
 // The picture is taken to have 3/4 of the bytes of the frame's last one.
 Time Delivery::earliest_timeout(FrameId id) const {
   const Frame& frame = frames_.at(id);
-  if (surely_up(id) + compose_time(frame) + reserve_.margin() <= latest_start(frame, frame.bytes)) return surely_up(id);
   const size_t bytes = frame.sample.is_guess ? 0 : frame.sample.bytes;
+  // A frame with no PNG has none to lose, and leaves no room for later frames.
+  const Time last = frame.kept ? latest_start(frame, frame.bytes) - reserve_.margin()
+                               : frame.ticket.due - link_of(frame).least_time_to_send(bytes) - Reserve::kSafety / 2;
+  if (surely_up(id) + compose_time(frame) <= last) return surely_up(id);
   return frame.ticket.due - kStallAllowance - link_of(frame).known_time_to_send(bytes) * 3 / 2;
 }
 

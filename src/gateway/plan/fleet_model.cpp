@@ -120,6 +120,15 @@ Seconds FleetModel::backlog(Priority priority, Time now) const {
   return {drawing / all, reading / all, link.backlog_s(priority, now), loop.backlog_s(priority)};
 }
 
+double FleetModel::queued_s(Priority priority, Time now) const {
+  double sum = 0;
+  for (const HolderModel& holder : holders_) {
+    if (holder.standing == Standing::well && !holder.is_starved)
+      sum += holder.speed * waits_of(holder, priority, now)[kHolders];
+  }
+  return sum / capacity();
+}
+
 Seconds FleetModel::backlog_where_wanted(Priority priority, Time now) const {
   std::array<double, 2> sums{}, weights{1, 1};
   for (const HolderModel& holder : holders_) {

@@ -109,6 +109,8 @@ class FleetModel {
   double capacity() const;
   // What work of this priority waits for. Holders and their disks count by their speeds, as their data does.
   Seconds backlog(Priority priority, Time now) const;
+  // The part of the holders' backlog that is work. What a starved holder waits for is its owner.
+  double queued_s(Priority priority, Time now) const;
   // By how much the urgent work that comes later will prolong other work, judged by its share of the recent past.
   double stretch() const { return 1 / (1 - 0.9 * urgent_share_); }
   double urgent_share() const { return urgent_share_; }

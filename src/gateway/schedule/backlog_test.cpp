@@ -23,5 +23,13 @@ TEST_F(Backlogs, AFrameOfThousandsOfTasksGetsNoShortOneRefused) {
   EXPECT_EQ(delivered.at(0).kind, Received::final);
 }
 
+TEST_F(Backlogs, AStarvedHoldersWaitCountsOnce) {
+  HolderLoad starved{.speed = 2e6, .usual_speed = 1e8};
+  starved.backlog_s.fill(1.2);
+  for (HolderId id = 0; id < kTestHolders; ++id) scheduler.fleet().note_load(id, starved, now);
+  request(std::nullopt);
+  EXPECT_THAT(run_to_end(all_draw).levels, testing::Not(testing::Contains(kMissing)));
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -62,7 +62,8 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     task.priority = sharing.priority;
     // A first try is due early, so that its holder hands it back while there is time to do something about it.
     const bool is_early = is_first && task.priority != Priority::urgent && share.finish <= times_.safe(now);
-    const Time end = std::max(times_.finish, times_.earliest_timeout);
+    const Time end =
+        std::max(times_.finish + (is_sketch_ ? FrameTimes::kOvertime : Duration()), times_.earliest_timeout);
     const Time due = is_early ? std::min(std::max(times_.rescue(), share.finish + Share::kLeastTime), end) : end;
     task.time_left = due - now - fleet_.holders()[share.by.holder].round_trip;
     attempts_.push_back({id, share.by.holder, task.priority, task.stripes, task.stripes, now, share.finish, share.part,
@@ -141,7 +142,9 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(bool is_cheap, Time rescue, Tim
   const Time last_chance = times_.last_chance();
   const bool is_link_full = fleet_.link.is_full(now);
   const Duration queue = from_seconds(fleet_.link.queue_s(now));
-  const double patience = (1 + tuning.patience) * (is_cheap || tally_.effort_out <= kTailShare * tally_.effort ? 1 : 2);
+  const double patience =
+      (1 + tuning.patience) *
+      (is_cheap || (is_sketch_ && times_.is_hurried()) || tally_.effort_out <= kTailShare * tally_.effort ? 1 : 2);
   const auto slack =
       kSlackShare * (times_.finish - times_.arrived) + from_seconds(fleet_.link.backlog_s(Priority::normal, now));
   const auto is_overdue = [&](const Attempt& attempt) {

@@ -55,7 +55,9 @@ bool FrameHandle::give(const GivenPicture& given, Png png, Time now) {
   Delivery::Source source = given.source;
   source.is_anothers = true;
   if (!source.has_timeouts) source.taken = now - given.composing;
-  if (!delivery.has_png(frame_.id) && !delivery.make_room(frame_.id, png.bytes, now)) return false;
+  // It could make nothing smaller or sooner by itself.
+  const bool is_last_hope = source.is_sketch && now >= frame_.times.finish;
+  if (!delivery.has_png(frame_.id) && !is_last_hope && !delivery.make_room(frame_.id, png.bytes, now)) return false;
   if (!delivery.put(frame_.id, std::move(png), source, now)) return false;
   stream().last_view = frame_.request.view;
   stream().last_bias = given.bias;

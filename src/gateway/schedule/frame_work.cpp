@@ -51,18 +51,23 @@ PassPlan FrameWork::plan_sketch(Time now) const {
 
 // A frame may be refused once level 3 with every ray does not fit, or twice that if it asks for every ray. So its
 // own work has a margin of up to two, as far as that allows.
+double FrameWork::margin_for(RayGrid grid) const {
+  const auto& efforts = frame_.ranked_view->marks().back().effort;
+  const double dearer = (efforts[0][kCoarsest] + 1) / (efforts[grid][kCoarsest] + 1);
+  return terms_.every_ray ? 2 : std::clamp(dearer, 1.0, 2.0);
+}
+
 Duration FrameWork::time_needed(const PassPlan& sketch, Time now) const {
   if (sketch.assignments.empty()) return {};
   const FleetModel& fleet = frame_.fleet;
-  const auto& efforts = frame_.ranked_view->marks().back().effort;
-  const double dearer = (efforts[0][kCoarsest] + 1) / (efforts[sketch.cuts.grid][kCoarsest] + 1);
-  const double margin = terms_.every_ray ? 2 : std::clamp(dearer, 1.0, 2.0);
   Duration trip{};
-  double own_s = std::ranges::max(sketch.demand);
+  double own_s = 0;
   for (const Assignment& assignment : sketch.assignments) {
     for (const Share& share : assignment.sharing.shares) {
       trip = std::max(trip, fleet.holders()[share.by.holder].round_trip);
-      own_s = std::max(own_s, share.seconds + share.disk_seconds);
+      // What a starved holder reports has a margin already.
+      if (fleet.holders()[share.by.holder].is_starved) continue;
+      own_s = std::max({own_s, std::ranges::max(sketch.demand), share.seconds + share.disk_seconds});
     }
   }
   // Other gateways admit frames at the same time, which this one cannot see yet. The fuller the queues, the more.
@@ -70,11 +75,12 @@ Duration FrameWork::time_needed(const PassPlan& sketch, Time now) const {
   // A sketch passes the finer work, so that work's delays alone never get a frame refused.
   const double most_hidden_s =
       std::max(fleet.hidden_sketch_wait_s(), to_seconds(frame_.times.finish - frame_.times.arrived) / 3);
-  const double holders_s = to_seconds(sketch.finish - now - trip) + std::max(backlog[kHolders], backlog[kDisks]) +
+  const double holders_s = to_seconds(sketch.finish - now - trip) +
+                           std::max(fleet.queued_s(sketch.priority, now), backlog[kDisks]) +
                            std::max(fleet.link.queue_s(now), std::min(fleet.hidden_wait_s(), most_hidden_s));
   const double all_s = std::max({holders_s, backlog[kGatewayLink] + sketch.demand[kGatewayLink],
                                  fleet.tuning.overshoot * (backlog[kGatewayLoop] + sketch.demand[kGatewayLoop])});
-  return trip + from_seconds(all_s + (margin - 1) * own_s + fleet.link.filler_s(now));
+  return trip + from_seconds(all_s + (margin_for(sketch.cuts.grid) - 1) * own_s + fleet.link.filler_s(now));
 }
 
 void FrameWork::begin_sketch(PassPlan sketch, Time now) {
@@ -96,6 +102,10 @@ std::optional<Duration> FrameWork::failing_sketch() const {
 
 bool FrameWork::is_sketch_overdue(Time now) const {
   return !kept_ && !taken_ && sketch_ && !sketch_->is_over() && now > sketch_->plan().finish;
+}
+
+bool FrameWork::is_sketch_behind(Duration limit, Time now) const {
+  return sketch_ && margin_for(sketch_cuts_.grid) * (now - frame_.times.arrived) > limit && sketch_->is_behind(now);
 }
 
 void FrameWork::withdraw_sketch(Time now) {
@@ -233,8 +243,10 @@ bool FrameWork::is_better(const Picture& picture, const std::optional<Shown>& th
 
 std::optional<Picture> FrameWork::take_picture(Time now) {
   if (taken_) return std::nullopt;
-  const bool is_cut =
-      cut_at_ < last_cut() && now >= std::clamp(cut_at_ + kShortestReplan / 2, frame_.times.finish, last_cut());
+  const bool has_overtime = !kept_ && sketch_ && now >= frame_.times.finish &&
+                            now < frame_.times.finish + FrameTimes::kOvertime && sketch_->is_being_drawn();
+  const bool is_cut = !has_overtime && cut_at_ < last_cut() &&
+                      now >= std::clamp(cut_at_ + kShortestReplan / 2, frame_.times.finish, last_cut());
   if (is_cut) cut_at_ = now;
   std::optional<Picture> sketch;
   if (sketch_ && (sketch_->is_over() || is_cut)) sketch = sketch_->picture(now);

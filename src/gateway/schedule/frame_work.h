@@ -31,6 +31,8 @@ class FrameWork {
   // What it needs in all, if its holders have shown that it cannot be drawn in time with however few rays.
   std::optional<Duration> failing_sketch() const;
   bool is_sketch_overdue(Time now) const;
+  // Whether it is likely to end in holes, and has taken so long that the frame may be refused.
+  bool is_sketch_behind(Duration limit, Time now) const;
   bool sketch_lacks_receipts(Time now) const { return sketch_ && sketch_->lacks_receipts(now); }
   bool sketch_lacks_places() const { return !kept_ && !taken_ && sketch_ && sketch_->lacks_places(); }
 
@@ -82,6 +84,7 @@ class FrameWork {
   // The deadline may rest on a cautious guess. So a pass that has no picture then goes on while its time surely lasts.
   Time last_cut() const { return std::max(frame_.times.finish, frame_.times.earliest_timeout); }
   RayGrid sparsest() const;
+  double margin_for(RayGrid grid) const;
   double error_of(const Shown& shown) const { return planner_.error_of(shown.cuts) + shown.added_error; }
   double error_now() const;
   bool is_better(const Picture& picture, const std::optional<Shown>& than) const;

@@ -352,7 +352,7 @@ TEST_F(HolderFaults, NotEvenALastTryIsSentWithoutHope) {
 TEST_F(HolderFaults, NoSoundBlockIsBlamedOnAHolderThatLacksAnother) {
   for (HolderModel& holder : scheduler.fleet().holders()) holder.round_trip = 40ms;
   request(std::nullopt, 500);
-  run_for(sent.at(0).task.time_left + 15ms, none_answers);
+  run_for(sent.at(0).task.time_left - FrameTimes::kOvertime + 15ms, none_answers);
   for (const SentTask& task : open_tasks()) {
     if (sent[task.index].is_open()) answer(task, ResultKind::absent);
   }
@@ -362,7 +362,7 @@ TEST_F(HolderFaults, NoSoundBlockIsBlamedOnAHolderThatLacksAnother) {
 TEST_F(HolderFaults, CopiesThatProveAbsentAtTheLastMomentAreBlamedAloneAndNotAskedForAgain) {
   for (HolderModel& holder : scheduler.fleet().holders()) holder.round_trip = 40ms;
   request(std::nullopt, 500);
-  run_for(sent.at(0).task.time_left + 15ms, none_answers);
+  run_for(sent.at(0).task.time_left - FrameTimes::kOvertime + 15ms, none_answers);
   const auto is_lost = [&](BlockId block) { return block == 0 || is_home(3, block); };
   for (const SentTask& task : open_tasks()) {
     if (!sent[task.index].is_open()) continue;

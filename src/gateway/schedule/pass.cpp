@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
+
+#include "common/protocol/receipts.h"
 
 namespace dlvr {
 namespace {
@@ -18,7 +21,7 @@ constexpr int kReviewsPerTick = 32, kBlocksPerReview = 1024;
 // Of a pass's own work, and of its error.
 constexpr double kHedgeShare = 0.2, kSketchHedgeShare = 0.5;
 // Of the whole fleet. A sketch may take so long in all, whatever share of that is for second tries.
-constexpr double kCheapSketchSeconds = 0.03;
+constexpr double kCheapSketchSeconds = 0.08;
 // Times its own work: what a sketch has left when it stops waiting.
 constexpr double kSketchesInHand = 4;
 // A few holders that hand work back say nothing of the fleet.
@@ -374,6 +377,25 @@ bool Pass::is_failing() const {
   const bool is_on_pace = round_trip_ > kFarRoundTrip && taken < round_trip_ &&
                           to_seconds(taken) * tally.effort < to_seconds(times_.finish - begun_) * tally.effort_foreseen;
   return is_stuck_ || (surprise() > 2 && begun_ + duration() > times_.finish && !is_on_pace);
+}
+
+bool Pass::is_being_drawn() const {
+  return std::ranges::any_of(dispatcher_.attempts(), [&](const Attempt& attempt) {
+    const HolderModel& holder = frame_.fleet.holders()[attempt.holder];
+    return attempt.owed && !holder.is_silent && holder.last_heard > times_.finish - kTellingSilence;
+  });
+}
+
+bool Pass::is_behind(Time now) const {
+  double all = 0, done = 0;
+  for (const Slot& slot : slots_) {
+    const Drawing& drawing = dispatcher_.drawing(slot.planned);
+    if (!slot.is_open && !drawing.is_complete()) continue;
+    all += drawing.estimate.raw_effort;
+    done += drawing.estimate.raw_effort * std::popcount(drawing.done) / std::popcount(drawing.estimate.stripes);
+  }
+  const Time from = begun_ + round_trip_;
+  return done * to_seconds(times_.finish - from) < all * to_seconds(now - from);
 }
 
 bool Pass::lacks_receipts(Time now) const {

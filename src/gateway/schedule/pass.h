@@ -40,6 +40,10 @@ class Pass {
   bool is_over() const { return open_slots_ == 0; }
   // Whether its holders' answers show that it is too much as a whole.
   bool is_failing() const;
+  // Whether a holder that is heard from still has some of it.
+  bool is_being_drawn() const;
+  // Whether the rest would come too late, at the pace that it has had.
+  bool is_behind(Time now) const;
   // Whether a block is on none of its remembered holders, and may well be on others.
   bool lacks_places() const { return lacks_places_; }
   // Whether a piece would be left with neither a picture nor an event, should its holders stay silent.

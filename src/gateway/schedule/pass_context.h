@@ -11,6 +11,8 @@ namespace dlvr {
 struct FrameTimes {
   // A healthy but slow holder can be kept from drawing for so long, with no warning.
   static constexpr Duration kHiccup = std::chrono::milliseconds(500);
+  // Holes are worse than a thinner margin on the way out, so a sketch that is being drawn may end this late.
+  static constexpr Duration kOvertime = std::chrono::milliseconds(50);
 
   Time arrived;
   Time finish;               // Whatever has come by this is the picture. It follows the measurements of the way out.

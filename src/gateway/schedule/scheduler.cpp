@@ -238,9 +238,9 @@ void Scheduler::advance(Frame& frame, Time now) {
   // This is the last moment at which it can end without holes.
   if (!has_png && work.is_sketch_overdue(now) && delivery_.can_refuse(frame.id, now) &&
       !delivery_.can_refuse(frame.id, now + 2 * kTick)) {
-    const Duration age = now - frame.times.arrived;
-    if ((age > frame.request.limit_ms * 1ms || work.sketch_lacks_receipts(now)) && refuse_in_time(frame, age, age, now))
-      return;
+    const Duration age = now - frame.times.arrived, limit = frame.request.limit_ms * 1ms;
+    const bool is_lost = age > limit || work.is_sketch_behind(limit, now) || work.sketch_lacks_receipts(now);
+    if (is_lost && refuse_in_time(frame, age, age, now)) return;
   }
   if (std::optional<Picture> picture = work.take_picture(now)) {
     // Holes that no fault explains are not shown if the frame has another way to end, or should have had one.

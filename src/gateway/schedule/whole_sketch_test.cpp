@@ -95,6 +95,28 @@ TEST_F(WholeSketch, AFrameWhoseLimitPassesWithNoSketchIsRefusedWhileThatIsAllowe
   EXPECT_LE(delivered[0].at, kTestStart + 200ms);
 }
 
+TEST_F(WholeSketch, OneThatIsALittleLateTakesSomeOfTheMarginForTheWayOut) {
+  request(std::nullopt, 500);
+  run_for(500ms, none_answers);
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.last_heard = now;
+  run_for(105ms, none_answers);
+  EXPECT_THAT(run_to_end(all_draw).levels, Not(Contains(kMissing)));
+  EXPECT_LT(delivered.back().at, kTestStart + 650ms);
+}
+
+TEST_F(WholeSketch, OneWithEveryRayThatHasTakenOverHalfOfItsLimitIsRefusedOnlyIfItIsBehind) {
+  FrameRequest asked{.limit_ms = 200, .view = {.width = 320, .height = 320, .camera = kTestCamera}};
+  asked.every_ray = true;
+  scheduler.request(stream, asked, timestep, 1, now, now);
+  run_for(200ms, none_answers);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  run_for(1s, none_answers);
+  const BlockId late = ranked_view->ranking().back().id;
+  scheduler.request(stream, asked, timestep, 2, now, now);
+  run_for(200ms, only_draw([&](const SentTask& task) { return level_in(task, late) == kMissing; }));
+  EXPECT_THAT(run_to_end(all_draw).levels, Not(Contains(kMissing)));
+}
+
 TEST(FirstForecasts, OfSurfacesAreCautiousWhateverVolumesHaveTaken) {
   RateBook book;
   for (int task = 0; task < 100; ++task) book.observe(1, 0, kCoarsest, {0.5e6, 1e6, 1e5, 1e5});

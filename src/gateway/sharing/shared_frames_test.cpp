@@ -98,7 +98,10 @@ class Sharers : public ScriptedScheduler {
     parts->bands = {
         {std::string(static_cast<size_t>(png_bytes_per_ray * picture.manifest.rays().area()) / 12 * 12, 0)}};
     const Png png{parts->bytes(), [parts](bool final) { return parts->assemble(json_start(final)); }};
-    calls_.emplace_back([this, frame, png, parts] { sharing.composed(frame, png, parts, now); });
+    calls_.emplace_back([this, frame, png, parts] {
+      now += std::exchange(next_compose_time, {});
+      sharing.composed(frame, png, parts, now);
+    });
   }
 
   std::deque<std::function<void()>> calls_;
@@ -215,20 +218,30 @@ TEST_F(Sharers, ARecentPictureSaysWhatLimitsTheRequestThatGetsIt) {
 TEST_F(Sharers, ALinkThatSeemsNarrowDoesNotEndAFollowersTimeAtAnothersDeadline) {
   const BlockId stuck = ranked_view->ranking().front().id;
   const Script script = only_draw([&](const SentTask& task) { return level_in(task, stuck) != 0; });
-  Client &first = connect(), &second = connect();
-  first.bytes_per_s = second.bytes_per_s = 625e3;
-  ask(first, 1);
-  run(100ms, none_answers);
-  ask(second, 1);
-  run(3s, script);
-  const auto end_of = [](const Client& client) {
-    EXPECT_THAT(client.last().events, testing::Not(IsEmpty()));
-    int last = 0;
-    for (const Event& event : client.last().events) last = std::max(last, event.ended_ms);
-    return last;
-  };
-  // Their PNG seems to need 165 ms. This holds if it needs little over half of that.
-  EXPECT_GE(std::min(end_of(first), end_of(second)), 1950 - 2 * 95);
+  // Their PNG seems to need 50 ms, and then 165. The timeouts hold even if it needs none.
+  for (const double measured : {2e6, 625e3}) {
+    Client &first = connect(), &second = connect();
+    first.bytes_per_s = second.bytes_per_s = measured;
+    ask(first, 1);
+    run(100ms, none_answers);
+    ask(second, 1);
+    run(3s, script);
+    for (const Client* client : {&first, &second}) {
+      EXPECT_TRUE(measured < 1e6 || !client->last().events.empty());
+      EXPECT_THAT(client->last().levels, testing::Not(testing::Contains(kMissing)));
+      EXPECT_THAT(client->last().events, testing::Each(testing::Field(&Event::ended_ms, testing::Ge(1950))));
+    }
+  }
+}
+
+TEST_F(Sharers, ASketchThatComesInItsOvertimeServesAll) {
+  Client &first = ask(), &second = ask();
+  run(2s, none_answers);
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.last_heard = now;
+  run(105ms, none_answers);
+  next_compose_time = 35ms;
+  run(100ms, all_draw);
+  for (const Client* client : {&first, &second}) EXPECT_THAT(client->last().levels, Each(kCoarsest));
 }
 
 TEST_F(Sharers, TheWorkOutlivesTheClientThatBeganIt) {

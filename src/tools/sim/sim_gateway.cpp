@@ -54,6 +54,7 @@ void SimGateway::set_standing(HolderId holder, Standing standing) {
   const SimMachine& machine = world_.machines[holder];
   scheduler_.fleet().set_holder(holder, machine.name, standing,
                                 from_seconds(2 * world_.one_way_s(group(), machine.group)));
+  scheduler_.fleet().holders()[holder].is_silent = standing != Standing::well;
   if (standing == Standing::failed) scheduler_.lose(holder, world_.timeline.now());
 }
 
