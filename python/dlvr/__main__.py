@@ -184,6 +184,10 @@ def _client(args: argparse.Namespace) -> Client:
 
 
 def _slice(args: argparse.Namespace) -> None:
+    if args.range and len(args.range) != 2:
+        raise ValueError("--range is two numbers: LOW,HIGH")
+    if args.up and isinstance(args.axis, str):
+        raise ValueError("--up needs a direction for --axis, such as 0,0,1")
     with _client(args) as client:
         which = {"timestep": args.timestep, "level": args.level} | ({"up": args.up} if args.up else {})
         plane = client.slice(args.dataset, args.axis, args.at, low=args.min, high=args.max, **which)

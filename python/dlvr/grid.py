@@ -157,6 +157,8 @@ def _unit_factors(units: Sequence[str]) -> list[float] | None:
 
 def place(axes: Sequence[Axis], sizes: Sequence[int]) -> tuple[list[float], list[float]] | None:
     """The origin and spacing that even axes give, in their order. None if they do not say."""
+    if not any(axis.extent for axis in axes):
+        return None
     extents = [axis.extent or (Extent(0, None) if n == 1 else None) for axis, n in zip(axes, sizes, strict=True)]
     known = [extent for extent in extents if extent is not None]
     factors = _unit_factors([extent.units for extent in known])

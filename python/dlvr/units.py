@@ -38,6 +38,8 @@ _LENGTHS_AND_TIMES = (
     ("yr", "yr|year", "s", "31557600"),
 )
 _SPELLINGS = {"kelvin": "K", "degk": "K", "cc": "cm3", "jy": "Jy", "beam": "beam", "millibars": "mbar"}
+_MILLI_OR_MEGA = re.compile(r"(?<![a-zA-Z])m(pc|yr|ly)(?![a-zA-Z])")  # Astronomers who write so mean Mpc and Myr.
+_YEARS = re.compile("yr|year", re.IGNORECASE)
 _NO_UNITS = re.compile(r"|-+|\?+|n/?a|none|unknown|unspecified|a\.u\.|arb.*", re.IGNORECASE)
 
 
@@ -71,6 +73,10 @@ def factor(own: str, wanted: str) -> Fraction | None:
         return Fraction(1)
     (own, _, since), (wanted, _, wanted_since) = own.partition(" since "), wanted.partition(" since ")
     if since and respelled(f"days since {since}") != respelled(f"days since {wanted_since}"):
+        return None
+    if _MILLI_OR_MEGA.findall(own) != _MILLI_OR_MEGA.findall(wanted):
+        return None
+    if since.endswith(")") and bool(_YEARS.search(own)) != bool(_YEARS.search(wanted)):  # Its calendar has its own.
         return None
     if (ours := _parts_of(own)) and (theirs := _parts_of(wanted)):
         return Fraction(10) ** (ours[1] - theirs[1]) * ours[2] / theirs[2] if ours[0] == theirs[0] else None

@@ -11,7 +11,7 @@ import numpy as np
 import numpy.typing as npt
 
 from .. import grid
-from ..encoding import text_of
+from ..encoding import Encoding, text_of
 from ..grid import Axis, Extent, role_of
 from .described import Described
 from .surroundings import note_what_is_unread, time_in_header
@@ -24,7 +24,7 @@ _MERELY_ALIKE = 3  # As walltime and timestep are.
 
 def interpret(variable: Variable, order: str | None) -> Described:
     axes = [_dimension(variable, number) for number in range(len(variable.dimensions))]
-    found = Described(variable.array, variable.encoding(), axes, units=variable.units, path=variable.path)
+    found = Described(variable.array, _encoding_of(variable), axes, units=variable.units, path=variable.path)
     found.is_unwritten, found.other_files = variable.is_unwritten, variable.other_files
     found.group, found.field, found.raw_offset = variable.group.strip("/"), variable.name, variable.raw_offset
     found.lost_bounds = [variable.dimensions.index(name) for name in variable.lost_bounds]
@@ -42,6 +42,17 @@ def interpret(variable: Variable, order: str | None) -> Described:
             fields = _coordinate_arrays(variable, found, order)
         note_what_is_unread(variable, found, fields)
     return found
+
+
+def _encoding_of(variable: Variable) -> Encoding:
+    """A `scale_factor` that its redshift explains is the universe's, and packs nothing."""
+    encoding = variable.encoding()
+    if "scale_factor" not in variable.attributes or encoding.offset:
+        return encoding
+    stated = (np.ravel(variable.inherited(name)) for name in ("redshift", "Redshift", "current_redshift"))
+    redshifts = (float(it[0]) for it in stated if it.size == 1 and it.dtype.kind in "fiu")
+    is_cosmic = any(np.isclose(encoding.scale * (1 + redshift), 1, rtol=1e-3) for redshift in redshifts)
+    return replace(encoding, scale=1.0) if is_cosmic else encoding
 
 
 def _dimension(variable: Variable, number: int) -> Axis:

@@ -156,6 +156,8 @@ def resampled(
         _edges_of(name, _points_of(name, coordinate), source.shape[leading + order.index(letter)])
         for name, coordinate, letter in zip(_NAMES, coordinates, "xyz", strict=True)
     ]
+    if math.prod(coordinates[1].shape) == 1 and len(edges[2]) > 2:
+        raise BadVolume("it is a disc at one theta, and does not say how thick. Give from_spherical theta's two edges.")
     cubes = Cubes(edges[0].max(), len(edges[0]) - 1, coordinates[0].units, side, low, high)
 
     def read(key: Any) -> Any:
