@@ -104,20 +104,12 @@ TEST(ValueHistogram, WildVoxelsDoNotDecideThePercentilesOfOldSummaries) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(top, 8), "top");
 }
 
-TEST(ValueHistogram, EmptyBandsShowTheWildVoxelsOfOldSummaries) {
-  for (const int block : {16, 32, 64}) {
-    for (const float wild : {1e4f, 1e9f, -1e6f}) {
-      const auto field = [&](int x, int y, int z) {
-        return x % 32 == 2 && y % 32 == 9 && z % 32 == 5 ? wild : 4 + wave(x, y, z);
-      };
-      const Geometry geometry{kGeometry.shape, block};
-      auto summaries = summarize_field(geometry, field);
-      for (Summary& summary : summaries) summary.outliers = {};
-      const ValueHistogram histogram(geometry, summaries);
-      EXPECT_LT(histogram.quantile(0.9995), 25) << block << " " << wild;
-      EXPECT_GT(histogram.quantile(0.0005), -25) << block << " " << wild;
-    }
-  }
+TEST(ValueHistogram, ACompactObjectKeepsTheTopOfTheRange) {
+  const Geometry geometry{{128, 128, 128}, 128};
+  const auto field = [](int x, int y, int z) {
+    return (1.5f + wave(x, y, z) / 6) * (std::hypot(x - 50, y - 47, z - 45) < 10 ? 1000.0f : 1.0f);
+  };
+  EXPECT_GT(ValueHistogram(geometry, summarize_field(geometry, field)).quantile(0.9995), 500);
 }
 
 TEST(ValueHistogram, WildVoxelsOnEmptySpaceDoNotHideAnObject) {

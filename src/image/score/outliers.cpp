@@ -11,7 +11,6 @@ namespace {
 // more common is a feature. A sample without its ends finds the candidates.
 constexpr size_t kVoxelsPerTrimmed = 1024, kLeastTrimmed = 4, kSamples = 1024, kSamplesPerTrimmed = 64;
 constexpr double kFenceWidths = 4;
-constexpr double kMostOvercount = 8;  // Of a lone voxel, by the probes and the cells around it.
 
 constexpr double kReachStepsPerOctave = 6, kReachCodeOfOne = 140, kLastReachCode = 255;
 constexpr double kShareStepsPerOctave = 3, kShareCodeOfOne = 75, kLastShareCode = 63;
@@ -62,32 +61,6 @@ std::pair<double, double> fences_of(const Voxels& voxels, const Summary& summary
                        highs.size() > trimmed ? ranked(highs, highs.size() - 1 - trimmed) : high);
 }
 
-// For a summary that records no outliers, as none of release 0.2.0 does. If the same few cells straddle several edges
-// of bands, no voxel lies between those. Gives the innermost such edge towards the high or the low end, and the share
-// of the voxels beyond it.
-std::pair<double, double> before_empty_bands(const Summary& summary, bool is_high) {
-  const auto straddling = [&](int n) { return from_log_byte(summary.straddling[0][is_high ? n : kBands - n]); };
-  std::pair<double, double> found{is_high ? summary.max : summary.min, 0};
-  double probed = 0;
-  for (int n = kBands - 1, far = n; n > 0; --n) {
-    probed += from_log_byte(summary.share[is_high ? n : kBands - 1 - n]);
-    const double share = straddling(n) / (kVoxelsPerCell * kVoxelsPerCell);  // As if wires ran through those cells.
-    if (std::max(share, probed) * kVoxelsPerTrimmed > kMostOvercount) break;
-    if (straddling(n) != straddling(far)) far = n;
-    if (far == n || share == 0) continue;
-    const auto edges = band_edges(summary);
-    const auto edge = [&](int at) { return edges[is_high ? at : kBands - at]; };
-    if (std::abs(edge(far) - edge(n)) > kFenceWidths * std::abs(edge(n) - edge(0))) found = {edge(n), share};
-  }
-  return found;
-}
-
-UsualRange usual_range_by_bands(const Summary& summary) {
-  const auto [low, below] = before_empty_bands(summary, /*is_high=*/false);
-  const auto [high, above] = before_empty_bands(summary, /*is_high=*/true);
-  return low < high ? UsualRange{low, high, below + above} : UsualRange{summary.min, summary.max, 0};
-}
-
 }  // namespace
 
 Outliers find_outliers(const Voxels& voxels, const Summary& summary) {
@@ -119,8 +92,7 @@ Outliers find_outliers(const Voxels& voxels, const Summary& summary) {
 UsualRange usual_range_of(const Summary& summary) {
   const auto [below, above, share_and_centre] = summary.outliers;
   const int share = share_and_centre / 4, centre = share_and_centre % 4 - 1;
-  if (!(summary.knee > 0) || std::isinf(summary.knee)) return {summary.min, summary.max, 0};
-  if (share == 0) return usual_range_by_bands(summary);
+  if (share == 0 || !(summary.knee > 0) || std::isinf(summary.knee)) return {summary.min, summary.max, 0};
   const auto value_at = [&](double knees) {
     return std::clamp<double>(knees * summary.knee, summary.min, summary.max);
   };
