@@ -6,7 +6,7 @@
 
 **Cause.** Athena adds the rank to the names of all files but the first, so none seemed to be left out. The least offset was taken away, whatever it was.
 
-**Fix.** Files in other ranks' folders count with or without the rank in their names. Offsets that begin beyond the first cell need `--origin`.
+**Fix.** Files in other ranks' folders count with or without the rank in their names. At first that held only one way round, and a model testing it left out `id0` unnoticed. Offsets that begin beyond the first cell need `--origin`.
 
 **Cost.** The ranks' folders are listed for each moment. A sound run whose offsets count ghost cells that it does not store needs `--origin` too.
 

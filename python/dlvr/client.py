@@ -27,7 +27,7 @@ from .series import as_stated, as_volumes, describe, describe_appended
 from .slices import Slice, level_for_plane, read_slice
 from .snapshot import Snapshot
 from .stream import Stream
-from .upload import Progress, Upload, call_patiently, find_dataset, make_room, times_of
+from .upload import Progress, Upload, call_patiently, find_dataset, make_room, times_of, with_time_units
 from .volume import Sliceable, Volume
 from .voxels import READ_TIMEOUT_S, Triple, Voxels, all_ready, as_lengths, read_voxels, timestep_path, voxels_meeting
 
@@ -257,6 +257,7 @@ class Client(Reductions):
         repeated. What is given of it, or what the array says of its grid and units, must agree with the dataset's.
         """
         description |= {} if time is None else {"times": [time]}
+        description = with_time_units(self._gateways, name, description)
         volumes = as_volumes(timesteps, description, lambda: times_of(self._gateways, name))
         request = describe_appended(volumes, first_timestep, description)
         known = find_dataset(self._gateways, name, may_be_new=not first_timestep)

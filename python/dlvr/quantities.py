@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from .units import converted, factor
+from .units import converted, epoch_of, factor
 
 _UNITS_OF_KINDS = {"m": "seconds", "M": "seconds since 1970-01-01"}  # NumPy's durations and dates.
 
@@ -16,10 +16,11 @@ def _kind_of(value: Any) -> str:
 
 
 def _counted_in(units: str, times: Any) -> Any:
+    if _kind_of(times) == "M" and (epoch := epoch_of(units)):
+        times = times.astype("M8[us]") - np.datetime64(epoch)  # Nanoseconds reach only 292 years.
     if (by := factor(units_of(times), units)) is None:
         raise ValueError(units)
-    durations = times - np.datetime64(0, "s") if _kind_of(times) == "M" else times
-    return np.vectorize(converted, [float])(durations / np.timedelta64(1, "s"), by)
+    return np.vectorize(converted, [float])(times / np.timedelta64(1, "s"), by)
 
 
 def units_of(value: Any) -> str:

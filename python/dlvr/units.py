@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 import warnings
+from datetime import datetime
 from fractions import Fraction
 
 from .errors import BadVolume
@@ -99,11 +100,20 @@ def converted(number: float, by: Fraction) -> float:
     return float(Fraction(repr(float(number))) * by)
 
 
+_LAST_JULIAN_YEAR = 1582
 _SINCE_A_DATE = re.compile(
     r"([a-z]*(?:second|minute|hour|day))s? since (\d{1,4})-(\d\d?)-(\d\d?)"
     r"(?:[ T](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.0*)?)?)?)? ?(?:Z|UTC|\+00:?00)?",
     re.IGNORECASE,
 )
+
+
+def epoch_of(time_units: str) -> datetime | None:
+    """The date that they count from, if it is of today's calendar."""
+    if not (parts := _SINCE_A_DATE.fullmatch(time_units)):
+        return None
+    year, month, day, hour, minute, second = map(int, parts.groups("0")[1:])
+    return datetime(year, month, day, hour, minute, second) if year > _LAST_JULIAN_YEAR else None
 
 
 def respelled(time_units: str) -> str:

@@ -21,6 +21,7 @@ from .errors import BadSetup, DlvrError, Refused, Unreachable
 from .frame import Json
 from .gateways import USUAL_TIMEOUT_S, Gateways, dataset_path
 from .pieces import most_piece_bytes, pieces_of
+from .quantities import units_of
 from .snapshot import Snapshot
 from .volume import Volume
 
@@ -76,6 +77,12 @@ def find_dataset(gateways: Gateways, name: str, *, may_be_new: bool) -> Json | N
 def times_of(gateways: Gateways, name: str) -> list[float]:
     """A dataset that is yet to be made has none."""
     return list((find_dataset(gateways, name, may_be_new=True) or {}).get("times", []))
+
+
+def with_time_units(gateways: Gateways, name: str, stated: Json) -> Json:
+    """Times that carry their units are brought to those of the dataset that they are appended to."""
+    known = find_dataset(gateways, name, may_be_new=True) if units_of(stated.get("times")) else None
+    return {"time_units": known["time_units"]} | stated if known and known["time_units"] else stated
 
 
 def make_room(gateways: Gateways, request: Json, new_dataset: Json | None, name: str) -> Json:

@@ -171,6 +171,17 @@ def test_only_the_timesteps_that_it_reads_count(tmp_path):
     assert type(store) is zarr.Array
 
 
+def test_a_store_of_vectors_may_leave_out_its_background(tmp_path):
+    ball = NOISE * (RADIUS < 7)
+    vectors = np.stack([ball] * 3, -1)
+    lazy = dask.array.from_zarr(zarr.array(vectors, chunks=4, store=str(tmp_path), write_empty_chunks=False))
+    for part in (lambda it: it[..., 0]), (lambda it: it.max(axis=-1)), (lambda it: it[:4, :, :, 1]):
+        np.testing.assert_array_equal(whole(Volume(part(lazy))), part(vectors))
+    (tmp_path / "2.2.2.0").unlink()
+    with pytest.raises(BadVolume, match="incomplete"):
+        whole(Volume(lazy[..., 0] + NOISE))
+
+
 def test_a_lost_chunk_shows_in_a_slice_of_a_huge_store(tmp_path):
     store = zarr.open(str(tmp_path), "w", shape=(4096, 4096, 24), chunks=8, dtype="f4")
     store[800:824, :24] = NOISE

@@ -97,6 +97,8 @@ def test_athenas_first_rank_is_not_taken_for_the_whole():
     ranks(["id0/run.8.h5", "id1/run-id1.8.h5"])
     with pytest.raises(BadVolume, match=r"run-id1\.7\.h5 is named like"):
         joined(files[:1])
+    with pytest.raises(BadVolume, match=r"id0/run\.7\.h5 is named like"):
+        joined(files[1:], origin=(0, 0, 0))
     assert whole(*joined(files)).shape == (5, 4, 9)
 
 

@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import dlvr
 from import_routes import NAMES, RAMP, Routes, field, hdf5
 from read_back import read_back
 
@@ -96,6 +97,16 @@ def test_a_title_like_a_time_of_day_may_carry_a_run_on(cluster, ingest):
     assert ingest(name, "--append", "1100.vtk")[0] == 0
     assert "time of day" in ingest(name, "--append", "2130.vtk")[1]
     assert cluster.call("GET", f"/v1/datasets/{name}").json()["times"] == [800, 900, 1000, 1100]
+
+
+@pytest.mark.parametrize(
+    ("units", "time"),
+    [("hours", np.timedelta64(90, "m")), ("days since 2000-01-01", np.datetime64("2000-01-02T12", "ns"))],
+)
+def test_a_time_of_numpy_is_appended_in_the_datasets_units(cluster, units, time):
+    with dlvr.Client.local(cluster.dir) as client:
+        client.append(name := next(NAMES), RAMP, time=1, time_units=units)
+        assert client.append(name, RAMP, time=time)["times"] == [1, 1.5]
 
 
 def test_other_units_excuse_no_forgotten_offset(ingest):

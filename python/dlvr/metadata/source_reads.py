@@ -16,6 +16,7 @@ import numpy as np
 
 from ..pieces import Box
 
+_MOST_COMPONENTS = 9
 _WATCHING = threading.RLock()  # Threads that load one array must not undo each other's classes.
 
 
@@ -26,19 +27,24 @@ class Reads:
         self.source = source
         self.keys: list[Any] = []
 
+    def _indices(self, key: Any) -> list[list[int]]:
+        cuts = list(itertools.takewhile(lambda cut: cut is not ..., np.index_exp[getattr(key, "tuple", key)]))
+        cuts += [slice(None)] * len(self.source.shape)
+        return [np.unique(np.arange(n)[cut]).tolist() for n, cut in zip(self.source.shape, cuts, strict=False)]
+
     def boxes(self) -> list[Box]:
-        """For each volume that was read, the least box around those reads."""
-        corners: dict[tuple[int, ...], list[list[int]]] = {}
-        for key in self.keys:
-            cuts = list(itertools.takewhile(lambda cut: cut is not ..., np.index_exp[getattr(key, "tuple", key)]))
-            cuts += [slice(None)] * len(self.source.shape)
-            along = [np.unique(np.arange(n)[cut]).tolist() for n, cut in zip(self.source.shape, cuts, strict=False)]
-            for volume in itertools.product(*along[:-3]) if all(along) else ():
-                corners.setdefault(volume, []).extend([some[end] for some in along[-3:]] for end in (0, -1))
-        return [
-            tuple(slice(min(ends), max(ends) + 1) for ends in (*zip(volume), *zip(*found, strict=True)))
-            for volume, found in corners.items()
-        ]
+        """For each volume that was read, the box around the reads. Time comes first, and components may be last."""
+        if not (reads := list(filter(all, map(self._indices, self.keys)))):
+            return []
+        along = [sorted(set().union(*some)) for some in zip(*reads, strict=True)]
+        of_space = [axis for axis, some in enumerate(along) if len(some) > 1]
+        if len(of_space) > 3 and self.source.shape[of_space[-1]] <= _MOST_COMPONENTS:
+            of_space.pop()
+        cuts = (
+            [slice(some[0], some[-1] + 1)] if axis in of_space[-3:] else [slice(at, at + 1) for at in some]
+            for axis, some in enumerate(along)
+        )
+        return list(itertools.product(*cuts))
 
 
 @contextlib.contextmanager

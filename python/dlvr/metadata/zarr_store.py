@@ -188,10 +188,16 @@ def may_lack_chunks(array: Any) -> bool:
 
 
 def has_lost_chunk(array: Any, box: Box) -> bool:
+    """A box may lie wholly in a background that is left out, which the volume around it shows."""
+
+    def is_data(fill: Any) -> bool:
+        return bool(np.isfinite(fill)) and not ("_ARRAY_DIMENSIONS" in array.attrs and array.fill_value != 0)
+
     if all(map(_finder_of_chunks(array), dict(chunks_meeting(box, array.chunks)))):
         return False
-    is_marked = "_ARRAY_DIMENSIONS" in array.attrs and array.fill_value != 0
-    return _is_unwritten(array, box, lambda fill: bool(np.isfinite(fill)) and not is_marked)
+    volume = [slice(0, n) if cut.stop - cut.start > 1 else cut for cut, n in zip(box, array.shape, strict=True)]
+    count = math.prod(-((cut.start - cut.stop) // side) for cut, side in zip(volume, array.chunks, strict=True))
+    return _is_unwritten(array, box, is_data) and (count > _MOST_CHUNKS_LISTED or _is_unwritten(array, volume, is_data))
 
 
 def reads_unset_memory() -> bool:

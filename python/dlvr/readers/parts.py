@@ -139,12 +139,13 @@ def _around(word: re.Pattern[str], path: str, number: str) -> tuple[str, ...]:
 
 
 def _files_matching(word: re.Pattern[str], around_numbers: Sequence[str]) -> set[str]:
-    """Where only its folder names the rank, the others' files may too: Athena has id0/a.vtk and id1/a-id1.vtk."""
-    rest, slash, name = around_numbers[-1].rpartition(os.sep)
-    if slash:
+    """Where its folder names the rank, a file may or may not: Athena has id0/a.vtk and id1/a-id1.vtk."""
+    folders, _, name = "\0".join(around_numbers).rpartition(os.sep)
+    if "\0" in folders:
         rank = re.compile(f"[-_.]?{word.pattern}", word.flags)
-        files = (file for folder in _paths_matching([*around_numbers[:-1], rest]) for file in Path(folder).glob("*"))
-        return {str(file) for file in files if name in (file.name, rank.sub("", file.name))}
+        name = rank.sub("", name.replace("\0", "0"))
+        files = (file for folder in _paths_matching(folders.split("\0")) for file in Path(folder).glob("*"))
+        return {str(file) for file in files if rank.sub("", file.name) == name}
     return _paths_matching(around_numbers)
 
 
