@@ -43,7 +43,6 @@ paths:
                   request: {$ref: "#/components/schemas/Request"}
                   shorthand: {$ref: "#/components/schemas/Request"}
                   data: {type: string, description: As in the manifest of a frame drawn now. Absent with for_timesteps.}
-                  timestep_from_memory: {type: boolean, description: As in a manifest.}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/colormaps:
     get:

@@ -43,8 +43,9 @@ Json histogram_json(const ValueHistogram& values, const ValueAxis& axis, int64_t
 Answer answer_with(const Expansion& expansion) {
   Json json{{"request", to_json(expansion.request)}, {"shorthand", expansion.shorthand}};
   if (!expansion.request.data.empty()) json["data"] = expansion.request.data;
-  if (expansion.request.timestep_from_memory) json["timestep_from_memory"] = true;
-  return json_answer(json);
+  Answer answer = json_answer(json);
+  if (expansion.request.timestep_from_memory) answer.freshness = Freshness::from_memory;
+  return answer;
 }
 
 Async<> add_values(Call& call, const ReadyTimestep& timestep, std::optional<ValueHistogram>& together) {
