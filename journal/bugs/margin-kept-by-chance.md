@@ -7,12 +7,22 @@
 **Why this code cannot be certain.** A pixel's error is the sum of 128 rounded frequencies' errors, about 9 half steps at the worst where 0.58 is typical. And steps shrink only with the root of a layer's alpha,
 so the worst sum over N faint layers grows with the root of N. A ray can cross hundreds. No length of step is certain for every N, and one for 100 layers would be over 25 times shorter, which is 4 to 5 more bits for each coefficient.
 
-**Why a check cannot mend it.** A holder could unpack its own layer and pack it again if it is far off, which would cure the picture above. But the layers of one ray are packed on different machines, and only their sum breaks the margin.
-The gateway has that sum without the true values. Sending each layer's error along would take the bits that the rounding saved.
+**A bound is possible.** A layer's error reaches the pixel times the transmittance T in front of it, and along any ray T·α sums to at most 1. So with at most N layers, each may be off by `0.35·(α + 1/N)` of a level.
+A prototype held today's code to that. It drops the dither, gives each patch its own length of step, unpacks the patch again, and shortens the step until every pixel passes.
 
-**Why no other code replaced it.** A certain bound needs steps that shrink with alpha itself, pixel by pixel. Such a code was built and measured ([A code that checks its own error](../partial-images.md#a-code-that-checks-its-own-error)):
-it packs six times as slowly, and blends up to twice as slowly. Plain numbers of that precision take about 46 bits a pixel, against 3 to 32 now. Either would bring late or refused frames on narrow links every day,
-to remove one level of error in about one channel in 10¹³. The [tiles](../error-budget.md#the-bits-that-tiles-leave-out) leave out bits under a bound of chance too, so holders would also have to read every bit, which is about twice as much.
-So certainty is possible, and was judged the worse bug. No other code was built since.
+The figures are sums over the eight views of `partial_images_bench --side 256`, on a busy machine. N = 94 is the most blocks on a ray through 32³.
+
+| allowance | thrifty, `--edge 4 --level 1`, MB | thrifty, `--edge 2`, MB | quick, `--edge 2`, MB | packing, ns a pixel | worst error |
+|---|---|---|---|---|---|
+| None: today's code | 17.6 | 27.4 | 38.1 | 4 to 6 | 0.60 |
+| `0.35·(α + 1/94)` | 22.2 | 37.8 | 50.6 | 12 to 17 | 0.35 |
+| The same over 1.5625, as enlarging fewer rays needs | 25.7 | 43.2 | 57.2 | 15 to 17 | 0.23 |
+| About `0.7·√(α(2 − α)/N)`, with the true N of 4 or 10 | 16.1 | 30.4 | 41.2 | 11 to 16 | 0.43 |
+
+The last is the cheapest, but a holder does not know N. A frame mixes pieces of several sizes, and finer ones are ordered after the first are packed. An [earlier code](../partial-images.md#a-code-that-checks-its-own-error) took fewer bytes, and six times as long.
+
+**Why it is not in use.** The sound rows take 26 to 58% more bytes, and two to five times as long to pack. The scheduler's weights for packing and its first guess of bytes would have to be fitted again, or frames on narrow links would get holes.
+That, a new version of the format, and a last resort for a patch that never passes were not finished, and the loss in a frame's quality was not measured.
+The [tiles](../error-budget.md#the-bits-that-tiles-leave-out) also leave out bits under a bound of chance, so the whole margin would still not be certain.
 
 **Test.** `CodecKnownIssue.APictureMadeToSuitTheDitherKeepsTheShare` is expected to fail.

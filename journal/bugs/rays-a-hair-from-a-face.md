@@ -14,7 +14,8 @@ Such a ray runs almost along a face, or nicks a block at an opacity of 10⁵ or 
 **Fix.** `VoxelRays` gives both renderers their rays, times at faces and samples' places, with [one set of tie-breaks](../../docs/internals/ray-caster.md#ties).
 The kernel hands a ray to the marcher in doubles if it passes a face at so small a slope that a last bit would show. Culling also leaves 10⁻⁹ voxels. None of those views fails now, nor any of 1,200,000 others.
 
-**Cost.** A mistake in aiming would now be in both renderers. The reference's own tests, against pictures worked out by formula, guard that.
+**Cost.** In `kernel_bench --side 256 --image 512`, plain volumes take 1% longer, cut ones 3 to 7%, and surfaces 17%.
+A mistake in aiming would now be in both renderers. The reference's own tests, against pictures worked out by formula, guard that.
 A third renderer that rounds in another order can still differ at such a pixel.
 
 **Wrong guess.** This page once said that no fix was possible, since the camera's last bit moved the reference as far as the error. That hid the second and third causes.

@@ -16,4 +16,4 @@ And if a cell was no whole number of steps long, every plane of centres was take
 
 **Still so.** A block takes the strict bound as a whole if a step ends within 500 slips of any one of its planes. The gateway forecasts a peak from the block's summary, as before.
 
-**Tests.** `PrecisionTest.ACloseViewOfASteepPeakStaysInSinglePrecision` and `AViewAlongCellsOfAnyLengthStaysInSinglePrecision`.
+**Tests.** `PrecisionTest.ACloseViewOfASteepPeakStaysInSinglePrecision` and `AViewAlongCellsOfFractionalStepsStaysInSinglePrecision`. `KnownIssueOnePlaneNearAStepsEndCostsNoDoubles` is expected to fail.
