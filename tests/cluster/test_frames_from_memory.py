@@ -67,6 +67,7 @@ def test_a_first_ready_timestep_from_memory_says_so(start_cluster: StartCluster)
         save(0)
         wait_for(lambda: drawn(timestep=1) == 1, "the timestep that is named")
         assert wait_for(lambda: {drawn()} - {"no_time"}, "an answer") == {"1, from memory"}
-        assert cluster.call("POST", "/v1/resolve", {"dataset": "run"}, gateway=CUT).headers["Dlvr-From-Memory"]
+        with dlvr.Client([cluster.gateways[CUT].url, cluster.gateways[0].url], cluster.token) as client:
+            assert client.resolve("run", limit_ms=60_000)["timestep"] == 0
         link.set()
         wait_for(lambda: drawn() == 0, "the first timestep")
