@@ -8,7 +8,7 @@
 
 **Fix.** If a source may be incomplete, the array is computed once while the reads of that source are noted, and just those parts are judged. Listing and judging all of a store was rejected: one slice of an archive would wait for terabytes.
 
-**What failed.** Taking the last three axes for the volume. A model testing that had components last, so each plane was judged alone, and those of the background were called lost. The axes now follow from what is read, and the volume around a box may clear it.
+**What failed.** Taking the last three axes for the volume. A model testing that had components last, so each plane was judged alone, and those of the background were called lost. The axes now follow from what is read, and the volume around a box may clear it. The same model subtracted a mean that had been computed beforehand, whose reads nobody saw. With an operand in memory, the whole source is now judged too, as it was before.
 
 **No fix.** Arithmetic on an array that is already in memory leaves nothing that leads to its store: `test_nothing_tells_that_sum_from_one_that_was_never_in_a_store`. To ask about it would be to refuse every computed array.
 

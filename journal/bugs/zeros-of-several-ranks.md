@@ -8,7 +8,9 @@
 
 **Fix.** All faces of the zeros must lie on one even division of each axis, however many shares are between them. Every reader of a format that can be sized first asks that.
 
-**What has no fix.** A sound field can have the same bytes. Zeros at both ends of a whole axis are taken for padding, and one centred box that is several shares wide on two axes for an obstacle. A timestep of nothing but zeros may be a fluid at rest. Other zeros that touch the gap hide its faces, and a field that is constant in places shows nothing.
+**What has no fix.** A sound field can have the same bytes. Zeros at both ends of a whole axis are taken for padding, and one centred box that is several shares wide on two axes for an obstacle. A timestep of nothing but zeros may be a fluid at rest. Other zeros that fit no division, but for thin walls, can hide the gap, and a field that is constant in places shows nothing.
+
+**What failed.** Clearing a box if the field fades at any of its faces. A model testing that had a velocity change its sign at one. Now most must fade.
 
 **What was rejected.** Any division at all: among the uneven ones, some fits almost any face, so every flat floor would be refused. Runs of several shares count only if a share has eight cells, and uneven ones only with three faces.
 

@@ -171,6 +171,15 @@ def test_only_the_timesteps_that_it_reads_count(tmp_path):
     assert type(store) is zarr.Array
 
 
+def test_an_operand_that_was_computed_first_may_have_read_any_timestep(tmp_path):
+    run = dask.array.from_zarr(zarr.array(np.stack([NOISE] * 3), chunks=(1, 8, 8, 8), store=str(tmp_path)))
+    (tmp_path / "2.1.0.0").unlink()
+    np.testing.assert_array_equal(whole(Volume(run[0] + run[1])), 2 * NOISE)
+    for mean in run.mean(0).compute(), run.mean(0).persist():
+        with pytest.raises(BadVolume, match="incomplete"):
+            whole(Volume(run[0] - mean))
+
+
 def test_a_store_of_vectors_may_leave_out_its_background(tmp_path):
     ball = NOISE * (RADIUS < 7)
     vectors = np.stack([ball] * 3, -1)

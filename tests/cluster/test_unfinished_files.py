@@ -115,6 +115,14 @@ def test_so_is_one_in_a_field_that_changes_sign(routes):
         result.check_refused("incomplete")
 
 
+def test_and_one_that_ends_where_the_field_does_so(routes):
+    values = DENSE * np.arange(-23.5, 24, dtype="f4")
+    values[12:24, 12:24, 12:24] = 0
+    np.save("a.npy", values)
+    for result in routes.commands("a.npy"):
+        result.check_refused("incomplete")
+
+
 Z, Y, X = np.indices(DENSE.shape)
 RANK = Z // 12 * 16 + Y // 12 * 4 + X // 12
 GAPS = {
@@ -123,6 +131,7 @@ GAPS = {
     "both ends of a row": np.isin(RANK, [20, 23]),
     "uneven neighbours": (Z < 20) & (Y >= 39) & (X >= 10) & (X < 39),
     "all but the first": RANK > 0,
+    "one between walls": (RANK == 21) | (Z < 2) | (X < 3) | (X > 44),
     "thin slabs": np.isin(Z, [8, 9]),
 }
 BACKGROUNDS = {

@@ -14,7 +14,7 @@ import numpy as np
 Run = tuple[int, int]  # Its start and its stop.
 Reader = Callable[[Sequence[Run]], Any]  # Gives a box's values, with the slowest axis first.
 
-_LEAST_RUN = 2  # A single zero is a wall, or chance.
+_LEAST_RUN = 2  # A single zero is chance.
 _FEW_WRITERS, _MOST_WRITERS = 16, 64  # Along an axis.
 _LEAST_SHARE, _USUAL_SHARE = 4, 8
 _FACES_BEYOND_CHANCE = 3
@@ -23,8 +23,13 @@ _LEAST_SHARE_VARYING = 0.9
 
 
 def _runs_of_zeros(line: Any) -> list[Run]:
+    """A thin one at an end is a wall, or ghost cells."""
     ends = np.flatnonzero(np.diff(np.ravel(line) == 0, prepend=False, append=False)).tolist()
-    return [(start, stop) for start, stop in zip(ends[::2], ends[1::2], strict=True) if stop - start >= _LEAST_RUN]
+    return [
+        (start, stop)
+        for start, stop in zip(ends[::2], ends[1::2], strict=True)
+        if stop - start >= (_LEAST_SHARE if (start == 0) != (stop == line.size) else _LEAST_RUN)
+    ]
 
 
 def _with(box: Sequence[Run], axis: int, run: Run) -> list[Run]:
@@ -76,17 +81,15 @@ def _are_shares(runs: Sequence[set[Run]], shape: Sequence[int]) -> bool:
 
 
 def _is_cut_out(read: Reader, shape: Sequence[int], box: Sequence[Run]) -> bool:
-    """Whether it is empty, and the field meets it without fading."""
-    meets_field = False
+    """Whether it is empty, and at least half of its faces that meet the field are sharp."""
+    are_sharp = []
     for axis, (start, stop) in enumerate(box):
         for edge, inside in (start - 1, max(start - 3, 0)), (stop, min(stop + 2, shape[axis] - 1)):
             if 0 <= edge < shape[axis]:
                 faces = (read(_with(box, axis, (at, at + 1))).astype(float) for at in (edge, inside))
                 near, far = (np.nansum(np.abs(face)) for face in faces)
-                if 0 < 2 * near < far:
-                    return False
-                meets_field |= bool(near)
-    return meets_field and _is_empty(read, box)
+                are_sharp += [bool(2 * near >= far)] if near else []
+    return 0 < len(are_sharp) <= 2 * sum(are_sharp) and _is_empty(read, box)
 
 
 def _probe_rows(read: Reader, shape: Sequence[int]) -> tuple[set[Run], list[tuple[int, int, int]]]:
@@ -117,7 +120,8 @@ def lacks_shares(read: Reader, shape: Sequence[int]) -> bool:
         return False
     whole = [(0, size) for size in shape]
     for axis, size in enumerate(shape):
-        if all(_is_empty(read, _with(whole, axis, end)) for end in ((0, _LEAST_RUN), (size - _LEAST_RUN, size))):
+        width = min(size, _LEAST_SHARE)
+        if all(_is_empty(read, _with(whole, axis, end)) for end in ((0, width), (size - width, size))):
             return False
     runs, traced = [set(), set(), in_rows], []
     for cell in zeros[:: len(zeros) // _MOST_TRACED | 1]:

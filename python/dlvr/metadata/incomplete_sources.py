@@ -15,10 +15,10 @@ from .classic_netcdf import has_hole
 from .described import as_slices, computed
 from .hdf5 import lacks_storage
 from .lost_chunks import in_flat_cubes
-from .source_files import readers_of_stores, stores_behind, variables_behind, variables_in
+from .source_files import has_operand_in_memory, readers_of_stores, stores_behind, variables_behind, variables_in
 from .source_reads import Reads, watching
 from .unwritten import pieces_in
-from .zarr_store import has_lost_chunk, may_lack_chunks, reads_unset_memory
+from .zarr_store import has_any_lost_chunk, has_lost_chunk, may_lack_chunks, reads_unset_memory
 
 _INCOMPLETE = (
     "it may be incomplete: part of {} was never written, or not copied. Use dlvr.open_volume, or if all that this "
@@ -71,9 +71,12 @@ def refuse_incomplete_source(array: Any, key: Any, is_data: Callable[[Any], bool
         for piece in pieces_in(computed(array), as_slices(key)):
             flat = np.unique(piece[in_flat_cubes(piece)])
             is_gap_named |= bool(len(flat) == 1 and np.isfinite(flat[0]) and not is_data(flat[0]))
+    has_unseen_reads = has_operand_in_memory(array)
     for path, name, some in variables:  # No value can clear it: an absent chunk reads as stale memory.
-        if not some or any(has_unfilled_gap(path, name, list(box)) for reads in some for box in reads.boxes()):
+        gaps = (has_unfilled_gap(path, name, list(box)) for reads in some for box in reads.boxes())
+        if has_unseen_reads or not some or any(gaps):
             raise BadVolume(_INCOMPLETE.format(f"{name} in {path}"))
-    if not is_gap_named and any(has_lost_chunk(store, box) for reads, store in stores.items() for box in reads.boxes()):
+    gaps = (has_lost_chunk(store, box) for reads, store in stores.items() for box in reads.boxes())
+    if not is_gap_named and (any(gaps) or (has_unseen_reads and any(map(has_any_lost_chunk, stores.values())))):
         raise BadVolume(_INCOMPLETE.format("its Zarr store"))
     return False

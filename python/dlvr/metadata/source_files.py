@@ -48,6 +48,12 @@ def _objects_behind(array: Any) -> Iterator[tuple[str, str, Any]]:
             waiting += gc.get_referents(item)
 
 
+def has_operand_in_memory(array: Any) -> bool:
+    """One of two axes or more, which may have been computed from any part of its sources."""
+    items = (item for *_, item in _objects_behind(getattr(array, "variable", array)))
+    return any(isinstance(item, np.ndarray) and item.ndim > 1 and item.size > 1 for item in items)
+
+
 def readers_of_stores(array: Any) -> Iterator[tuple[Any, Any]]:
     """The arrays of Zarr that it still refers to, each after the object that it reads it by."""
     for library, kind, item in _objects_behind(array):

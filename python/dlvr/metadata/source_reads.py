@@ -9,7 +9,7 @@ import contextlib
 import itertools
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -23,9 +23,9 @@ _WATCHING = threading.RLock()  # Threads that load one array must not undo each 
 class Reads:
     """What was asked of an array of Zarr, or of xarray's wrapper around a stored one."""
 
-    def __init__(self, source: Any) -> None:
+    def __init__(self, source: Any, keys: Iterable[Any] = ()) -> None:
         self.source = source
-        self.keys: list[Any] = []
+        self.keys = list(keys)
 
     def _indices(self, key: Any) -> list[list[int]]:
         cuts = list(itertools.takewhile(lambda cut: cut is not ..., np.index_exp[getattr(key, "tuple", key)]))

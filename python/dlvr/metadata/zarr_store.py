@@ -21,6 +21,7 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..pieces import Box, boxes
 from .described import LazyArray, as_slices
+from .source_reads import Reads
 from .unwritten import breaks_off, chunks_meeting, has_unwritten_zeros, is_fill
 from .variable import Variable
 
@@ -198,6 +199,16 @@ def has_lost_chunk(array: Any, box: Box) -> bool:
     volume = [slice(0, n) if cut.stop - cut.start > 1 else cut for cut, n in zip(box, array.shape, strict=True)]
     count = math.prod(-((cut.start - cut.stop) // side) for cut, side in zip(volume, array.chunks, strict=True))
     return _is_unwritten(array, box, is_data) and (count > _MOST_CHUNKS_LISTED or _is_unwritten(array, volume, is_data))
+
+
+def has_any_lost_chunk(array: Any) -> bool:
+    """Of its volumes that have been begun and lack some chunks, it judges the one that lacks the fewest."""
+    if array.nchunks > _MOST_CHUNKS_LISTED:
+        return False
+    is_stored, whole = _finder_of_chunks(array), Reads(array, [...])
+    volumes = [(list(map(is_stored, dict(chunks_meeting(box, array.chunks)))), box) for box in whole.boxes()]
+    partial = {sum(stored): box for stored, box in volumes if any(stored) and not all(stored)}
+    return bool(partial) and has_lost_chunk(array, partial[max(partial)])
 
 
 def reads_unset_memory() -> bool:

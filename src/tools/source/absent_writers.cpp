@@ -12,7 +12,7 @@ namespace {
 using Reader = std::function<std::vector<double>(const IndexBox&)>;
 using Runs = std::set<std::pair<int32_t, int32_t>>;  // Each one's start and stop.
 
-constexpr int32_t kLeastRun = 2;                        // A single zero is a wall, or chance.
+constexpr int32_t kLeastRun = 2;                        // A single zero is chance.
 constexpr int32_t kFewWriters = 16, kMostWriters = 64;  // Along an axis.
 constexpr int32_t kLeastShare = 4, kUsualShare = 8;
 constexpr size_t kFacesBeyondChance = 3, kMostTraced = 32;
@@ -24,11 +24,12 @@ IndexBox with(IndexBox box, int axis, int32_t start, int32_t stop) {
   return box;
 }
 
+// A thin one at an end is a wall, or ghost cells.
 Runs runs_of_zeros(const std::vector<double>& line) {
   Runs runs;
   for (int32_t start = 0, at = 0; at <= std::ssize(line); ++at) {
     if (at < std::ssize(line) && line[at] == 0) continue;
-    if (at - start >= kLeastRun) runs.emplace(start, at);
+    if (at - start >= ((start == 0) != (at == std::ssize(line)) ? kLeastShare : kLeastRun)) runs.emplace(start, at);
     start = at + 1;
   }
   return runs;
@@ -114,9 +115,9 @@ bool are_shares(const std::array<Runs, 3>& runs, const Index3& shape) {
   return !is_obstacle;
 }
 
-// Whether it is empty, and the field meets it without fading.
+// Whether it is empty, and at least half of its faces that meet the field are sharp.
 bool is_cut_out(const Reader& read, const Index3& shape, const IndexBox& box) {
-  bool meets_field = false;
+  int faces = 0, sharp = 0;
   for (int axis = 0; axis < 3; ++axis) {
     const auto size_at = [&](int32_t at) {
       double sum = 0;
@@ -126,11 +127,12 @@ bool is_cut_out(const Reader& read, const Index3& shape, const IndexBox& box) {
     for (const auto& [edge, step] : {std::pair(box.low[axis] - 1, -2), std::pair(box.high[axis], 2)}) {
       if (edge < 0 || edge >= shape[axis]) continue;
       const double near = size_at(edge);
-      if (near > 0 && 2 * near < size_at(std::clamp(edge + step, 0, shape[axis] - 1))) return false;
-      meets_field |= near > 0;
+      if (near == 0) continue;
+      ++faces;
+      if (2 * near >= size_at(std::clamp(edge + step, 0, shape[axis] - 1))) ++sharp;
     }
   }
-  return meets_field && is_empty(read, box);
+  return faces > 0 && faces <= 2 * sharp && is_empty(read, box);
 }
 
 // Their runs of zeros, and a cell in each. None in a field that does not vary from cell to cell.
@@ -171,8 +173,9 @@ bool lacks_shares(const Index3& shape, const Reader& read) {
   if (zeros.empty() || !shares_in_longest(in_rows, shape[0], /*may_be_uneven=*/true)) return false;
   const IndexBox whole{{}, shape};
   for (int axis = 0; axis < 3; ++axis) {
-    if (is_empty(read, with(whole, axis, 0, kLeastRun)) &&
-        is_empty(read, with(whole, axis, shape[axis] - kLeastRun, shape[axis])))
+    const int32_t width = std::min(shape[axis], kLeastShare);
+    if (is_empty(read, with(whole, axis, 0, width)) &&
+        is_empty(read, with(whole, axis, shape[axis] - width, shape[axis])))
       return false;
   }
   std::array<Runs, 3> runs{in_rows, {}, {}};
