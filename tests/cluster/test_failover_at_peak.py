@@ -17,14 +17,13 @@ from promises import check_time
 from recording import Record
 
 LIMIT_MS = 4000
-SWAMPED = pytest.mark.xfail(strict=False, reason="such slow holders spend the sketches' time on the other orders")
 
 
 @pytest.mark.timed
 @pytest.mark.no_sharing
 @pytest.mark.filterwarnings("error::dlvr.MissingBlocksWarning")
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-@pytest.mark.parametrize(("slowdown", "side"), [(10, 1536), pytest.param(60, 384, marks=SWAMPED)])
+@pytest.mark.parametrize(("slowdown", "side"), [(10, 1536), (60, 384)])
 def test_every_client_has_a_picture_in_time(
     start_cluster: StartCluster, browser: Browser, fault: str, slowdown: int, side: int, tmp_path: Path
 ) -> None:
