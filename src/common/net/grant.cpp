@@ -44,23 +44,24 @@ bool is_signed_by(const wire::SignedGrant& grant, const X509& signer) {
          EVP_DigestVerify(digest.get(), raw(grant.signature()), grant.signature().size(), raw(text), text.size()) == 1;
 }
 
-bool is_issued_by(X509& certificate, X509& authority) {
+bool is_issued_by(X509& certificate, X509& authority, bool heeds_dates) {
   const Owned<X509_STORE, X509_STORE_free> trusted(X509_STORE_new());
   const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
   return X509_STORE_add_cert(trusted.get(), &authority) == 1 &&
+         X509_STORE_set_flags(trusted.get(), heeds_dates ? 0 : X509_V_FLAG_NO_CHECK_TIME) == 1 &&
          X509_STORE_CTX_init(check.get(), trusted.get(), &certificate, nullptr) == 1 &&
          X509_verify_cert(check.get()) == 1;
 }
 
 // Gives the name of the gateway that signed it.
-std::string check_signature(const wire::SignedGrant& grant, const std::string& authority) {
+std::string check_signature(const wire::SignedGrant& grant, const std::string& authority, bool heeds_dates) {
   Certificate signer;
   try {
     signer = parse_certificate(grant.certificate());
   } catch (const Fault& fault) {
     require_grant(false, fault.what());
   }
-  require_grant(is_issued_by(*signer, *parse_certificate(authority)), "the grant is from another cluster");
+  require_grant(is_issued_by(*signer, *parse_certificate(authority), heeds_dates), "the grant is from another cluster");
   Identity identity = identity_of(*signer);
   require_grant(identity.role == Role::gateway, "only gateways give grants");
   require_grant(is_signed_by(grant, *signer), "the grant's signature is wrong");
@@ -87,14 +88,14 @@ void GrantChecker::open_into(const std::string& grant, Protobuf& payload) {
   auto signer = signers_.find(grant);
   if (signer == signers_.end()) {
     if (signers_.size() == kRememberedGrants) signers_.clear();
-    signer = signers_.emplace(grant, check_signature(parsed, endpoint_.credentials().authority)).first;
+    signer = signers_.emplace(grant, check_signature(parsed, endpoint_.credentials().authority, heeds_dates_)).first;
   }
   require_grant(!endpoint_.is_revoked(signer->second), "the grant's gateway is revoked");
   wire::GrantTerms terms;
   require_grant(terms.ParseFromString(parsed.terms()) && terms.payload_type() == payload.GetTypeName() &&
                     payload.ParseFromString(terms.payload()),
                 "the grant is for something else");
-  if (endpoint_.grant_clocks().has_passed(signer->second, terms.expires_unix_s())) {
+  if (heeds_dates_ && endpoint_.grant_clocks().has_passed(signer->second, terms.expires_unix_s())) {
     throw Fault(FaultKind::forbidden, "expired_grant", "the grant has expired");
   }
 }

@@ -16,7 +16,12 @@ std::string sign_grant(const Credentials& gateway, const Protobuf& payload, Dura
 // Remembers the grants that it has checked lately, so that showing one again costs no signature check.
 class GrantChecker {
  public:
-  explicit GrantChecker(const Endpoint& endpoint) : endpoint_(endpoint) {}
+  // A permission ends with its lifetime or its signer's certificate. The proof of something final, such as a deletion,
+  // outlasts both.
+  enum class Of { permissions, proofs };
+
+  explicit GrantChecker(const Endpoint& endpoint, Of kind = Of::permissions)
+      : endpoint_(endpoint), heeds_dates_(kind == Of::permissions) {}
 
   // Throws a forbidden Fault ("bad_grant", "expired_grant") unless a gateway of this cluster signed a payload of this
   // type.
@@ -31,6 +36,7 @@ class GrantChecker {
   void open_into(const std::string& grant, Protobuf& payload);
 
   const Endpoint& endpoint_;
+  const bool heeds_dates_;
   std::map<std::string, std::string> signers_;  // By grant.
 };
 

@@ -47,6 +47,13 @@ TEST_F(GrantTest, OnlyThisClustersGatewaysCanSign) {
   EXPECT_EQ(refusal(""), "bad_grant");
 }
 
+TEST_F(GrantTest, AProofOutlastsItsLifetimeButStillNeedsAGateway) {
+  GrantChecker proofs(holder_, GrantChecker::Of::proofs);
+  EXPECT_EQ(proofs.open<wire::TimestepKey>(grant_by(gateway_, -24h)).timestep(), 42);
+  for (const Credentials& signer : {holder_.credentials(), Authority::create("test").issue({"gw", Role::gateway})})
+    EXPECT_EQ(reason_of([&] { proofs.open<wire::TimestepKey>(grant_by(signer)); }), "bad_grant");
+}
+
 TEST_F(GrantTest, ItsTermsCannotBeChanged) {
   std::string grant = grant_by(gateway_);
   grant[grant.find("\x10\x2A") + 1] = 43;

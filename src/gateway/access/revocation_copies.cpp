@@ -19,7 +19,7 @@ constexpr size_t kCopiesForEachCall = 200;
 }  // namespace
 
 RevocationCopies::RevocationCopies(Context& context, const Session& session)
-    : context_(context), session_(session), grants_(context.node.endpoint()) {
+    : context_(context), session_(session), grants_(context.node.endpoint(), GrantChecker::Of::proofs) {
   context.catalog.on_edition([this] { follow_directory(); });
   context.node.fleet().on_connect(
       [this](const FleetMember& member) { spawn(context_.node.loop(), keep_told(member.id, member.connection)); });

@@ -20,7 +20,8 @@ Async<bool> has_signed_note(Context& context, HolderId holder, DatasetId dataset
   request.set_id(dataset);
   try {
     const auto reply = co_await context.roster.call<wire::DatasetNote>(holder, request, Lane::bulk, kCallTimeout);
-    const auto deletion = GrantChecker(context.node.endpoint()).open<record::Deletion>(reply.message.proof());
+    GrantChecker proofs(context.node.endpoint(), GrantChecker::Of::proofs);
+    const auto deletion = proofs.open<record::Deletion>(reply.message.proof());
     co_return deletion.dataset() == dataset&& from_wire(deletion.stamp()) == stamp;
   } catch (const Fault& fault) {
     if (fault.kind == FaultKind::unavailable) note_absent(context, holder, report);
