@@ -1,7 +1,7 @@
 # Recovery by proof instead of by inference
 
 Up to 0.4.0, recovery inferred what had happened. It counted the holders that knew of a deletion, ordered descriptions by their size, and took a missing note for an event that never was.
-Two rounds of added rules left some thirty ways to lose a block or revive what was gone. Five invariants replace those rules. The last section says what is not built.
+Two rounds of added rules left some thirty ways to lose a block or revive what was gone. Five invariants replace those rules. The last section says what stays open.
 
 ## 1. Generations and stamps
 
@@ -19,7 +19,7 @@ Descriptions merge: the most timesteps, and the most edits in each generation. A
 
 ## 2. A deletion covers the generations that it knew
 
-A deletion names the dataset's stamp at that moment, with its earlier generations whole, since those had ended. A gateway signs it, and one signed copy is proof. A dataset is deleted just if that covers every description.
+A deletion names the dataset's stamp at that moment, with its earlier generations whole, since those had ended. A gateway signs it, and one signed copy is proof, even after that certificate has ended. A dataset is deleted just if that covers every description.
 That is a merge by maximum, so the order in which holders answer cannot change the outcome.
 
 No decision about all holders destroys a voxel. Each holder's blocks are dropped only if the deletion covers *that holder's* description. If a deletion is repeated while the holders of a later upload are away,
@@ -35,11 +35,12 @@ But a fast clock could then destroy confirmed voxels, and an undone deletion can
 | fact | confirmed once it is on | a recovery hears |
 |---|---|---|
 | a block | copies in three groups | after a loss, every holder; after a cold start, all but two groups |
-| a deletion, a revocation | most holders, leaving out part-time ones that are away, and most steady ones | half of each, before any user is served |
-| a holder's joining | most older holders, or some in three groups. Until then it is a *newcomer*, and takes no uploads. | every holder that any listed one names |
-| the end of a drain | most holders that stay, in three groups | after a loss, all but two groups, before any upload |
+| a deletion, a revocation | most holders. Or most of those that are not asleep, with most steady ones, or in three groups if there are none. | half of all and half of the steady ones, or all but two groups if there are none, before any user is served |
+| a holder's joining | older holders in three groups, or all outside two groups. Until then it is a *newcomer*, and takes no uploads. | every holder that any other names, whenever that one connects. Such a name shows a loss. |
+| the end of a drain | most holders that stay, in three groups | after a loss, or at a gateway with an empty disk, all but two groups, before any upload |
 
 Three groups alone would be the cleaner rule for newcomers. But then a cluster of three could not replace a dead holder without a write-off.
+If the unaware holders lie in two groups, any upload needs one that knows. *Tried first:* most older holders. That refused the replacements of two holders in four, and yet let three unaware groups save other bytes.
 
 **What a holder lacks proves nothing if its folder has gaps:** it began empty, or a note was damaged, and no sound catalog has filled it in since. Such a holder counts as listed, but as no witness.
 Emptied, revoked and written-off holders together may not span three groups without `--accept-loss`. The first two kinds count until repair has made their copies again. A note or a copy that gives a read error is tried again, and keeps the recovery going until it is read or its holder is written off.
@@ -59,13 +60,14 @@ A random id of the cluster would have to be taken from the holders after a loss,
 ## 4. Continuity is proven
 
 Each watch begins with the last write that the gateway has, and each probe compares the beacon. Failing either, the gateway reads the catalog again, which must have every dataset, stamp, deletion, revocation and
-saved block that it had. Otherwise the catalog has gone back. On its disk a gateway keeps the revision, the catalogs that it has left behind, and the holders with their revocations.
+saved block that it had. Otherwise the catalog has gone back. On its disk a gateway keeps the revision, the catalogs that it has left behind, the holders with their revocations, and the ids of deleted datasets.
 
 ## 5. One gate
 
 | while | what is refused | where |
 |---|---|---|
 | a loss is known, and too few holders have told of deletions | any call that names an older dataset, and the list of datasets | `Context::known_dataset`, through which every call finds its datasets |
+| the gateway remembers a closed dataset as deleted | the same, for that dataset | the same |
 | a dataset is closed, and may lack timesteps | "all timesteps", and after a loss "the first that is ready" | `Context::require_ready_known` |
 | a dataset is closed | new blocks and edits | the transaction that would record them |
 
@@ -80,19 +82,34 @@ The verdicts, stamps, choice of blocks, quorums and marks are the real functions
 an emptied holder that is a witness, or is whole at once; and uploads to newcomers, or to drained holders.
 With one fixed mixture of steps, 3,000 seeds found only the first two. Each seed now draws its own mixture, and holders often swap places with those that are down.
 
-It leaves out the first three histories below. It expects a deletion to hold only if no holder was written off at the time, and no loss is accepted.
+It leaves out uploads during a cold start, joins before the first dataset, and the two rows on barely known holders below. `verdict_test.cpp` tries all mixtures of six steady and part-time holders against the quorums for deletions. It expects a deletion to hold only if no holder was written off at the time, and no loss is accepted.
+
+## What no running node can tell
+
+In each row the catalog has gone back, every gateway's disk is lost or old, and all holders that know better are down. Every running node then has the same state as in a harmless history, so any rule acts alike in both.
+Either it refuses the harmless one until an operator comes, or it errs in the other. The tests are in `test_recovery_quorums.py`, `test_generations.py` and `test_former_holders.py`, as expected failures.
+
+| history | its harmless twin | we |
+|---|---|---|
+| Holders that were drained while off start first, and the gateway is an old image too | A power cut after which three groups each lack a holder | load new datasets, whose blocks are lost once those holders are shut out again |
+| The same after a restore, or with an empty gateway | The same with no drain | refuse uploads. The operator is at hand, or four nodes have failed. |
+| A token was revoked by holders that are all away | That power cut, after which frames must come | accept the token |
+| Revoked holders start first, or an old admin token is installed on an empty catalog | A restore with some dead holders, or a new cluster | let them in, or nothing could ever be listed |
+| A deletion was settled by writing off the holders that are now up | A restore with two of four holders lost, after which blocks must be readable | serve the dataset |
+| The first dataset went to holders that joined while all older ones were down | A cluster that never had data | deny it until they return. It keeps its own id, so no block is replaced. |
+| Older holders of under three groups knew a newcomer, and are away | A power cut with two holders lost | deny its block, but cannot replace it |
+| The same, and further new holders join | Those two are replaced | take uploads, which can replace the block |
+
+One refusal is made beforehand. If older holders are down in three groups and up in fewer, a block on newcomers would have no witness that a recovery must hear. We refuse that upload, though three healthy holders could take it.
+Likewise a deletion stays `unsettled` while half of the holders are down, since the other half must be able to serve alone.
+
+*Not chosen, on paper:* repeating a forgotten drain as a drain, so that the first row's blocks are handed on. Holders that know of the revocation would have to talk to a revoked one again, and a second rollback would still lose the blocks.
 
 ## Not built yet
 
-Each of the first four also takes the loss of every gateway's disk.
-
-- A holder that joins while there is no dataset is no newcomer. A back-up from before that can overlook it.
-- A newcomer that most older holders know, but in only two groups, is overlooked if the recovery ends without those.
-- Old images show no loss, so a new dataset can be saved on holders that were drained while they were off. To refuse that would stop all loading after a plain power cut of a large pool.
-  After a restore the same can happen to revoked ones, if only two groups noted that.
-- A revoked holder is let in until one that knows better is heard. Those that are up have no trace of the revocation, so only waiting for every holder could prevent it.
+- A back-up from before an accepted loss brings back the content that was given up, in place of the one saved since. A recovery does not question what is on record.
+- A description that was guessed, once all other holders were written off, keeps its stand-in name when they return.
 - Old images of the members *and* of a gateway: until the first holder has answered, in some 0.1 s, that gateway answers from summaries of a dataset that was deleted.
-- Half of the holders are counted by the restored list, and a cold start may end on one group alone. So old images can still revive a token while all that noted its revocation are away.
-  A deleted dataset can be served likewise, if holders were written off to settle its deletion, or if all are part-time.
-- Two clusters with one authority, and folders that 0.4.0 wrote last, are not told apart.
+- Quorums for deletions go by the restored list of holders and of their hours, which may have changed since.
+- Two clusters with one authority are not told apart.
 - Old images that repeat an era: see [recovering.md](recovering.md#what-is-left).

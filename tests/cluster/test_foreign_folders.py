@@ -4,17 +4,25 @@ from __future__ import annotations
 
 import shutil
 
+import pytest
+
 from harness import StartCluster, wait_for
 from test_generations import await_memory
 from uploads import Noise, status_of
 
 
-def test_folders_of_another_cluster_change_nothing(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("names_authority", [True, False], ids=["current", "as 0.4.0 left it"])
+def test_folders_of_another_cluster_change_nothing(start_cluster: StartCluster, names_authority: bool) -> None:
     trial, cluster = start_cluster(holders=5), start_cluster(holders=4)
     trial.run("keys revoke", "h0")
     Noise(trial, side=1, name="theirs").put_all()
+    wait_for(lambda: list(trial.node("h3").dir.glob("*.dataset")), "its note")
     await_memory(trial)
     trial.down()
+    if not names_authority:
+        (trial.node("h3").dir / "cluster").unlink()
+        Noise(cluster, side=1, name="ours")
+        cluster.run("dataset delete", "ours")
     token = cluster.run("token create", "ada").stdout.strip()
     holder, gateway = cluster.node("h3"), cluster.gateways[0]
     for node in holder, gateway:

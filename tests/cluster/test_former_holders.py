@@ -8,6 +8,7 @@ from catalog_records import lose_catalog, put, records
 from harness import Cluster, Node, StartCluster, etcdctl, wait_for
 from node_protocol import field
 from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
+from test_generations import await_memory, memory_of
 from test_recovery import await_recovery, write_off
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise
@@ -114,17 +115,26 @@ def test_holders_revoked_in_a_recovery_still_count_after_a_restart(start_cluster
 NO_SIGN_OF_A_LOSS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a power cut")
 
 
-@pytest.mark.parametrize("loss", ["restored", pytest.param("old images", marks=NO_SIGN_OF_A_LOSS)])
+@pytest.mark.parametrize(
+    "loss", ["restored", "old images", pytest.param("the gateway's image too", marks=NO_SIGN_OF_A_LOSS)]
+)
 def test_no_block_is_saved_on_drained_holders_that_start_first(start_cluster: StartCluster, loss: str) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=7)
-    drained, staying = cluster.holders[:4], cluster.holders[4:]
+    drained, staying, gateway = cluster.holders[:4], cluster.holders[4:], cluster.gateways[0]
+    await_memory(cluster)
+    gateway.snapshot()
     cluster.back_up(cluster.dir / "old.db") if loss == "restored" else take_images(cluster)
     only_these_run(cluster, staying)
     for options in ["--no-wait"], []:
         for holder in drained:
             cluster.run("drain", *options, holder.id)
-    cluster.gateways[0].wipe()
+    gateway.wipe()
     (restore if loss == "restored" else put_images_back)(cluster, drained)
+    wait_for(lambda: memory_of(cluster), "a note, which must not pass for a memory")
+    if loss == "the gateway's image too":
+        gateway.roll_back()
+    gateway.restart()
+    cluster.wait_until_serving()
     cluster.run("recover", check=False)
     noise = Noise(cluster, side=1)
     if noise.put(0) != 503:

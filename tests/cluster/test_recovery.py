@@ -139,6 +139,7 @@ def test_a_recovery_keeps_a_name_whose_deletion_is_unsettled(start_cluster: Star
     noise = restore_after_half_of_the_holders_have_left(cluster, drains_end=False)
     done = cluster.run("recover", check=False)
     assert done.returncode == 1 and "too few holders" in done.stderr and "--write-off" in done.stderr
+    assert "an earlier run of gw0" in done.stderr
     # Three absent holders leave no majority to settle the deletion.
     cluster.holders[2].restart()
     cluster.holders[3].kill()

@@ -49,6 +49,16 @@ void note_holders(const Directory& directory, record::SeenRevision& seen) {
   }
 }
 
+void note_recollection(const Context& context, record::SeenRevision& seen) {
+  const std::map<DatasetId, DatasetStamp>& on_record = context.catalog.directory().deleted;
+  seen.set_is_blank(context.recollection.is_blank);
+  seen.clear_deleted();
+  for (const auto& [dataset, stamp] : on_record) seen.add_deleted(dataset);
+  for (const DatasetId dataset : context.recollection.deleted) {
+    if (!on_record.contains(dataset)) seen.add_deleted(dataset);
+  }
+}
+
 // Before it has begun, a gateway has nothing to note of a catalog that goes back, but it too must read it afresh.
 Async<> restart_if_gone_back_early(Context& context) {
   while (!context.has_reminded_catalog) {
@@ -64,10 +74,17 @@ CatalogMemory::CatalogMemory(Context& context)
       file_(context.node.config().data_dir / "seen-1/revision/revision"),
       authority_(authority_checksum(context.node)),
       seen_(read_seen(file_)) {
+  context.recollection = {.deleted = {seen_.deleted().begin(), seen_.deleted().end()},
+                          .is_blank = seen_.catalog() == 0 || seen_.is_blank()};
   context.catalog.on_edition([this] {
+    forget_if_sound();
     if (first_revision_ == 0) first_revision_ = context_.catalog.replica().revision();
   });
   spawn(context.node.loop(), restart_if_gone_back_early(context));
+}
+
+void CatalogMemory::forget_if_sound() {
+  if (has_reminded_ && !context_.catalog.directory().recovering) context_.recollection = {};
 }
 
 bool CatalogMemory::has_gone_back(ClusterId catalog) const {
@@ -122,6 +139,7 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
   while (has_more) co_await context_.catalog.edit(add);
   if (has_gone_back(catalog)) spdlog::warn("the catalog has gone back in time since this gateway last ran");
   has_reminded_ = true;
+  forget_if_sound();
   spawn(context_.node.loop(), keep_noting(catalog));
 }
 
@@ -142,7 +160,10 @@ Async<> CatalogMemory::keep_noting(ClusterId catalog) {
     if (is_written && seen.revision() == revision) continue;
     seen.set_revision(revision);
     const Directory& directory = context_.catalog.directory();
-    if (std::exchange(edition, directory.edition) != directory.edition) note_holders(directory, seen);
+    if (std::exchange(edition, directory.edition) != directory.edition) {
+      note_holders(directory, seen);
+      note_recollection(context_, seen);
+    }
     is_written = co_await run_on(disk, write);
     // After a restore, the operator says when.
     if (is_written && revision == INT64_MAX && context_.catalog.etcd().was_restored()) context_.node.restart();

@@ -4,8 +4,8 @@
 
 namespace dlvr {
 
-// Which catalog this gateway last saw, how far that had got, and its holders, on its own disk. Members with old disks
-// can take the catalog back in time without knowing it. See journal/bugs/absent-member-is-outvoted.md.
+// Which catalog this gateway last saw, how far that had got, and its holders and deletions, on its own disk. Members
+// with old disks can take the catalog back in time without knowing it. See journal/bugs/absent-member-is-outvoted.md.
 class CatalogMemory {
  public:
   explicit CatalogMemory(Context& context);
@@ -19,6 +19,7 @@ class CatalogMemory {
   bool has_gone_back(ClusterId catalog) const;
   void plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const;
   bool plan_holders(const Directory& directory, Txn& txn) const;
+  void forget_if_sound();
   Async<> keep_noting(ClusterId catalog);
 
   Context& context_;

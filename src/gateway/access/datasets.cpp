@@ -67,7 +67,7 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
     if (meant && found->second->id != *meant) throw name_has_another_bearer();
     if (found != directory.datasets.end()) {
       DatasetEntry dataset = *found->second;
-      if (is_closed(directory, dataset) && are_names_in_doubt(directory)) throw closed_meanwhile();
+      if (context.is_in_doubt(dataset)) throw closed_meanwhile();
       require_same_description(dataset.description, dataset.appended, description);
       record_new_fills(dataset.description, description);
       if (!description.beside.empty()) put_beside(description.beside, directory, dataset);

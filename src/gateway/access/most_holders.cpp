@@ -1,6 +1,9 @@
 #include "gateway/access/most_holders.h"
 
+#include <fmt/ranges.h>
+
 #include "catalog/records/recovering.h"
+#include "gateway/access/keepers.h"
 
 namespace dlvr {
 namespace {
@@ -9,37 +12,30 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPatience = 9s, kLookAgain = 20ms;
 
-// One that is down counts however long, since it may be among the half that a recovery hears. But most part-time
-// holders may be away all day.
-Witnesses counted_holders(const Context& context, const Session& session) {
-  Witnesses holders = session.present_holders();
-  for (const auto& [id, member] : context.roster.members()) {
-    if (!member.draining && !member.is_part_time()) holders.insert(id);
-    if (is_written_off(context.catalog.directory(), id)) holders.erase(id);
-  }
-  return holders;
-}
-
 }  // namespace
 
 Async<> require_kept_by_most(const Context& context, const Session& session,
                              std::function<std::set<HolderId>()> keepers) {
   for (const Time deadline = Clock::now() + kPatience;; co_await sleep_for(kLookAgain)) {
-    const Witnesses present = counted_holders(context, session);
-    Witnesses steady;
-    for (const HolderId id : present) {
-      if (!context.roster.find(id)->is_part_time()) steady.insert(id);
+    const Witnesses present = session.present_holders();
+    const std::set<HolderId> noted = keepers();
+    std::vector<Keeper> now, at_best;
+    std::set<std::string> lacking;
+    for (const auto& [id, member] : context.roster.members()) {
+      if (member.draining || is_written_off(context.catalog.directory(), id)) continue;
+      const Keeper::Hours part_time = present.contains(id) ? Keeper::awake : Keeper::asleep;
+      const Keeper::Hours hours = member.is_part_time() ? part_time : Keeper::steady;
+      now.push_back({member.group, hours, noted.contains(id)});
+      at_best.push_back({member.group, hours, noted.contains(id) || !member.has_failed()});
+      if (!noted.contains(id)) lacking.insert(member.link->name);
     }
-    const auto are_enough = [&](const std::set<HolderId>& holders) {
-      return is_majority_of(present, holders) && (steady.empty() || is_majority_of(steady, holders));
-    };
-    if (context.roster.members().empty() || are_enough(keepers())) co_return;
-    std::set<HolderId> up(present.begin(), present.end());
-    std::erase_if(up, [&](HolderId id) { return context.roster.find(id)->has_failed(); });
-    if (Clock::now() < deadline && are_enough(up)) continue;
+    if (context.roster.members().empty() || is_kept_by_enough(now)) co_return;
+    if (Clock::now() < deadline && is_kept_by_enough(at_best)) continue;
     throw Fault(FaultKind::unavailable, "unsettled",
-                "the change is in force, but too few holders have noted it for it to outlast a loss of the catalog: "
-                "start them or write them off (`dlvr recover --write-off`), and repeat the call");
+                fmt::format("the change is in force, but too few holders have noted it for it to outlast a loss of the "
+                            "catalog: start the others or write them off (`dlvr recover --write-off {}`), and repeat "
+                            "the call",
+                            fmt::join(lacking, ",")));
   }
 }
 

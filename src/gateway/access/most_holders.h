@@ -4,8 +4,8 @@
 
 namespace dlvr {
 
-// A recovery hears half of the holders before it serves anyone, so a deletion or a revocation is confirmed only once
-// most have synced it. `keepers` gives those that have. Waits while enough are up, and otherwise throws "unsettled".
+// A deletion or a revocation is confirmed only once enough holders have synced it: see keepers.h.
+// `keepers` gives those that have. Waits while enough are up, and otherwise throws "unsettled".
 Async<> require_kept_by_most(const Context& context, const Session& session,
                              std::function<std::set<HolderId>()> keepers);
 

@@ -41,16 +41,20 @@ std::string prefix_of(const std::string& subject) { return subject + "/"; }
 
 Fault unsettled(const Directory& directory, const std::string& subject) {
   const record::Revocation& revocation = directory.revocations.lower_bound(prefix_of(subject))->second;
-  std::set<std::string> silent;
+  std::set<std::string> running, silent;
   for (const auto& [id, session] : directory.sessions) {
-    if (!has_heard(id, revocation)) silent.insert(session.gateway());
+    if (has_heard(id, revocation)) running.insert(session.gateway());
   }
-  return {
-      FaultKind::unavailable, "unsettled",
-      fmt::format("{} has been removed from the catalog, but a gateway that cannot be reached ({}) may not know that "
-                  "yet, and too few holders are up to tell it: try again later. If you know that it is not "
-                  "running, say so with `dlvr retire --write-off NAME`",
-                  subject, fmt::join(silent, ", "))};
+  for (const auto& [id, session] : directory.sessions) {
+    if (!has_heard(id, revocation))
+      silent.insert((running.contains(session.gateway()) ? "an earlier run of " : "") + session.gateway());
+  }
+  return {FaultKind::unavailable, "unsettled",
+          fmt::format(
+              "{} has been removed from the catalog, but a gateway ({}) has not confirmed that, and too few holders "
+              "are up to tell it: start them, and try again. If you know that it has ended, say so with "
+              "`dlvr retire --write-off NAME`",
+              subject, fmt::join(silent, ", "))};
 }
 
 }  // namespace

@@ -11,8 +11,16 @@
 #include "gateway/cluster/certificates.h"
 
 namespace dlvr {
+namespace {
 
 constexpr Duration kGrantReuse = std::chrono::minutes(1);
+
+Fault names_in_doubt() {
+  return {FaultKind::conflict, "not_recovered",
+          "the catalog is recovering, and has yet to hear which datasets were deleted or replaced: see `dlvr status`"};
+}
+
+}  // namespace
 
 Context::Context(Node& node, asio::thread_pool& prompt_workers, asio::thread_pool& workers)
     : node(node),
@@ -52,7 +60,7 @@ Async<DatasetPtr> Context::find_dataset(std::string name, uint32_t timestep) {
 DatasetPtr Context::known_dataset(const std::string& name, uint32_t timestep) const {
   const auto found = catalog.directory().datasets.find(name);
   if (found == catalog.directory().datasets.end()) throw denial(no_such_dataset(name));
-  if (is_closed(catalog.directory(), *found->second)) require_known_names();
+  if (is_in_doubt(*found->second)) throw names_in_doubt();
   if (const auto timesteps = found->second->description.timesteps; timestep >= timesteps) {
     throw denial({FaultKind::not_found, "no_such_timestep",
                   fmt::format("timestep: there is no {}, as this dataset's last is {}", timestep, timesteps - 1)},
@@ -61,11 +69,16 @@ DatasetPtr Context::known_dataset(const std::string& name, uint32_t timestep) co
   return found->second;
 }
 
+bool Context::is_in_doubt(const DatasetEntry& dataset) const {
+  const Directory& directory = catalog.directory();
+  const bool was_deleted = recollection.deleted.contains(dataset.id) && !directory.kept.contains(dataset.id);
+  return is_closed(directory, dataset) && (are_names_in_doubt(directory) || was_deleted);
+}
+
 void Context::require_known_names() const {
-  if (!are_names_in_doubt(catalog.directory())) return;
-  throw Fault(
-      FaultKind::conflict, "not_recovered",
-      "the catalog is recovering, and has yet to hear which datasets were deleted or replaced: see `dlvr status`");
+  const Directory& directory = catalog.directory();
+  const auto is_doubted = [this](const auto& entry) { return is_in_doubt(*entry.second); };
+  if (are_names_in_doubt(directory) || std::ranges::any_of(directory.datasets, is_doubted)) throw names_in_doubt();
 }
 
 void Context::require_ready_known(const DatasetEntry& dataset, bool needs_all) const {

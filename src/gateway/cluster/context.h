@@ -13,6 +13,12 @@
 
 namespace dlvr {
 
+// What a gateway's disk adds to a catalog that may have gone back. It is cleared once the catalog is sound.
+struct Recollection {
+  std::set<DatasetId> deleted;
+  bool is_blank = false;  // The disk was empty, so nothing here would show that the catalog has gone back.
+};
+
 // What all parts of the DataService work with.
 struct Context {
   // Frames can wait for `prompt_workers`, so long jobs go to `workers`.
@@ -24,6 +30,8 @@ struct Context {
   Async<DatasetPtr> find_dataset(std::string name, uint32_t timestep);
   // The same, from the replica as it is. Every call finds its datasets through this, which refuses a name in doubt.
   DatasetPtr known_dataset(const std::string& name, uint32_t timestep) const;
+  // Whether it may have been deleted, and its name given to another.
+  bool is_in_doubt(const DatasetEntry& dataset) const;
   // These throw "not_recovered". The second is for a call on a loaded dataset's first ready timestep, or on all of
   // them.
   void require_known_names() const;
@@ -55,6 +63,7 @@ struct Context {
   BlockWriter writer;
   Roster roster;
   NoteSender notes;
+  Recollection recollection;
   std::function<double()> link_bytes_per_s;  // What this gateway can take in, as measured.
   bool has_reminded_catalog = false;         // Until then a restored catalog may lack drains that this gateway saw.
 

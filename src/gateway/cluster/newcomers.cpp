@@ -7,14 +7,9 @@
 namespace dlvr {
 
 bool is_newcomer_known(std::span<const OlderHolder> holders) {
-  std::set<int> groups;
-  size_t count = 0;
-  for (const OlderHolder& holder : holders) {
-    if (!holder.has_noted) continue;
-    groups.insert(holder.group);
-    ++count;
-  }
-  return holders.empty() || groups.size() >= kCopies || 2 * count > holders.size();
+  std::set<int> aware, unaware;
+  for (const OlderHolder& holder : holders) (holder.has_noted ? aware : unaware).insert(holder.group);
+  return aware.size() >= kCopies || unaware.size() < kCopies;
 }
 
 }  // namespace dlvr

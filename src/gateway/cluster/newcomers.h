@@ -12,7 +12,8 @@ struct OlderHolder {
   bool has_noted = false;
 };
 
-// Whether most have, or some in three groups.
+// Either some in three groups have, and a recovery hears one of them. Or the others lie in under three groups, and can
+// save no block without one that has.
 bool is_newcomer_known(std::span<const OlderHolder> holders);
 
 }  // namespace dlvr

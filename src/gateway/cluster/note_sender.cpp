@@ -32,6 +32,11 @@ uint64_t trust_checksum(Node& node) {
   return sum;
 }
 
+// A plain write-off risks no block, so that holder may yet return with an older catalog.
+bool is_loss_accepted(const Directory& directory, HolderId holder) {
+  return is_written_off(directory, holder) && directory.write_offs.holders().at(holder).loss_accepted();
+}
+
 template <class Value>
 Value value_or_zero(const google::protobuf::Map<uint64_t, Value>& values, DatasetId dataset) {
   return values.contains(dataset) ? values.at(dataset) : Value();
@@ -305,7 +310,7 @@ Async<> NoteSender::update(HolderId holder) {
 bool NoteSender::is_known_by(const std::set<HolderId>& holders) const {
   std::vector<OlderHolder> older;
   for (const auto& [id, member] : roster_.members()) {
-    if (!member.newcomer && !member.released && !is_written_off(catalog_.directory(), id))
+    if (!member.newcomer && !member.released && !is_loss_accepted(catalog_.directory(), id))
       older.push_back({member.group, holders.contains(id)});
   }
   return is_newcomer_known(older);
@@ -344,7 +349,7 @@ Async<> NoteSender::introduce(HolderId holder) {
       throw Fault(FaultKind::unavailable, too_few_holders().reason,
                   "too few older holders have noted the new holder " + member->link->name +
                       " for its blocks to outlast a loss of the catalog: start them or write them off (`dlvr recover "
-                      "--write-off`)");
+                      "--write-off NAMES --accept-loss`)");
     }
     co_await introducing_.run_or_join(0, attempt);
   }

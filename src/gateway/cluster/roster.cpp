@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 #include "common/net/address.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/evidence.pb.h"
@@ -39,6 +40,18 @@ Async<> require_no_namesake(Roster& roster, HolderId holder, uint64_t run, uint6
     co_return;
   }
   throw name_in_use(*roster.find(holder)->link);
+}
+
+// A folder that names no authority is told by its datasets. Holders note them all, deleted ones too, and ids are
+// random. So it has one in common with any catalog of its own cluster, unless that has lost some.
+bool is_foreign(const wire::Join& join, const std::string& name, const Directory& directory) {
+  if (join.other_authority() != 0) return !directory.authorities.contains(join.other_authority());
+  const auto known = directory.holders.find(name);
+  const bool may_be_forgotten = directory.is_lost || (directory.datasets.empty() && directory.deleted.empty()) ||
+                                (known != directory.holders.end() && was_written_off(directory, known->second.id()));
+  const auto is_ours = [&](DatasetId id) { return directory.deleted.contains(id) || directory.find(id); };
+  return !may_be_forgotten && !join.unvouched_datasets().empty() &&
+         std::ranges::none_of(join.unvouched_datasets(), is_ours);
 }
 
 }  // namespace
@@ -266,9 +279,9 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
            (!is_current || found->second.certificate_expires_s() == peer.expires_s);
   };
   const std::function plan = [this](const Directory& directory, Txn& txn) { record_joins(directory, txn); };
-  if (const uint64_t authority = request.message.other_authority(); authority != 0) {
+  if (is_foreign(request.message, peer.name, catalog_.directory())) {
     co_await catalog_.catch_up();
-    if (!catalog_.directory().authorities.contains(authority)) {
+    if (is_foreign(request.message, peer.name, catalog_.directory())) {
       spdlog::warn("holder {} is refused, since its folder has the data of another cluster", peer.name);
       throw Fault(FaultKind::conflict, "other_cluster", "its folder has the data of another cluster");
     }

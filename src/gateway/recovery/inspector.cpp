@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/recovering.h"
+#include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/survey.h"
 
 namespace dlvr {
@@ -85,7 +86,8 @@ Async<> Inspector::keep_trying(HolderId holder) {
 }
 
 Async<> Inspector::inspect(HolderId holder) {
-  const bool has_more = co_await has_more_than_catalog(context_, holder);
+  bool has_more = co_await has_more_than_catalog(context_, holder);
+  if (!has_more) has_more = co_await knows_forgotten_holder(context_, holder);
   if (!has_more && !was_written_off(context_.catalog.directory(), holder)) co_return;
   to_report_.insert(holder);
   std::set<HolderId> reported;

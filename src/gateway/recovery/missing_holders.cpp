@@ -18,6 +18,10 @@ using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Rele
 
 bool is_noted_as_released(const wire::HolderList::Holder& note) { return note.draining() && !note.emptying(); }
 
+bool is_forgotten(const Directory& directory, const wire::HolderList::Holder& note) {
+  return !is_noted_as_released(note) && !directory.holders.contains(note.name());
+}
+
 // A holder that was revoked before it joined has none.
 bool is_address(const std::string& text) {
   try {
@@ -57,8 +61,7 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     permit.require();
     for (const auto& [name, holder] : noted) {
-      if (is_noted_as_released(holder) || directory.holders.contains(name) || txn.puts.size() == kMaxTxnOperations - 2)
-        continue;
+      if (!is_forgotten(directory, holder) || txn.puts.size() == kMaxTxnOperations / 2) continue;
       const size_t id = directory.holders.size() + txn.puts.size();
       require_wire(id < UINT16_MAX, "number of holders");
       record::Holder record;
@@ -67,6 +70,7 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
       record.set_address(holder.address());
       txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
     }
+    if (!txn.puts.empty() && !directory.is_lost) plan_loss(txn);
     for (auto [name, record] : directory.holders) {
       if (!noted.contains(name) || txn.puts.size() == kMaxTxnOperations - 2) continue;
       const bool was_introduced = record.newcomer() && !noted.at(name).newcomer();
@@ -78,6 +82,15 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
     has_more = !txn.puts.empty();
   };
   while (has_more) co_await context.catalog.edit(plan);
+}
+
+Async<bool> knows_forgotten_holder(Context& context, HolderId holder) {
+  Noted noted;
+  co_await read_list(context.roster, holder, noted);
+  const auto is_missing = [&](const auto& entry) { return is_forgotten(context.catalog.directory(), entry.second); };
+  if (std::ranges::none_of(noted, is_missing)) co_return false;
+  co_await context.catalog.catch_up();
+  co_return std::ranges::any_of(noted, is_missing);
 }
 
 Async<> reopen_former_drains(Catalog& catalog) {
@@ -128,6 +141,16 @@ MissedHolders missed_holders(const Directory& directory, const RecoveryReport& r
     missed.groups.insert(holder.group());
   }
   return missed;
+}
+
+bool needs_accepting(const Context& context, const HolderSurvey& survey, const RecoveryReport& report) {
+  const Directory& directory = context.catalog.directory();
+  if (!directory.recovering) return false;
+  record::Recovering state = *directory.recovering;
+  state.mutable_with_gaps()->Add(survey.with_gaps.begin(), survey.with_gaps.end());
+  state.mutable_refilling()->Add(survey.refilling.begin(), survey.refilling.end());
+  const auto is_missed = [&](const std::string& name) { return std::ranges::count(report.absent_holders, name) > 0; };
+  return std::ranges::any_of(verdict_on(context, state).need_accepting, is_missed);
 }
 
 std::set<int> unseen_groups(const Context& context, const HolderSurvey& survey, const RecoveryReport& report) {

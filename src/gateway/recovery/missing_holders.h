@@ -11,8 +11,11 @@
 
 namespace dlvr {
 
-// Puts on record the holders that others have notes of, but that have not joined this catalog.
+// Puts on record the holders that others have notes of, but that have not joined this catalog. That shows a loss.
 Async<> record_forgotten_holders(Context& context, const Permit& permit);
+
+// Whether this holder has notes of such a one.
+Async<bool> knows_forgotten_holder(Context& context, HolderId holder);
 
 // After a loss, a drain that 0.3.0 ended counts as unfinished, since it may have been cancelled since.
 Async<> reopen_former_drains(Catalog& catalog);
@@ -26,6 +29,9 @@ struct MissedHolders {
   std::set<std::string> names, groups;
 };
 MissedHolders missed_holders(const Directory& directory, const RecoveryReport& report);
+
+// Whether a pass has missed holders whose write-off does not count until their loss is accepted.
+bool needs_accepting(const Context& context, const HolderSurvey& survey, const RecoveryReport& report);
 
 // The groups in which a copy may lie unseen, or may have been lost.
 std::set<int> unseen_groups(const Context& context, const HolderSurvey& survey, const RecoveryReport& report);

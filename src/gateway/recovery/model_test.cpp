@@ -7,7 +7,7 @@
 
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
-#include "gateway/access/roll_call.h"
+#include "gateway/access/keepers.h"
 #include "gateway/cluster/newcomers.h"
 #include "gateway/recovery/deletion_verdict.h"
 #include "gateway/recovery/found_blocks.h"
@@ -63,8 +63,6 @@ size_t groups_of(const Ids& holders) {
   for (const HolderId holder : holders) groups.insert(group_of(holder));
   return groups.size();
 }
-
-bool are_most_of(const Ids& all, const Ids& some) { return is_majority_of({all.begin(), all.end()}, some); }
 
 class History {
  public:
@@ -127,6 +125,12 @@ class History {
   }
   Ids counted() const {
     return members([this](HolderId id) { return !is_given_up(id); });
+  }
+
+  bool are_enough_up() const {
+    std::vector<Keeper> keepers;
+    for (const HolderId id : counted()) keepers.push_back({group_of(id), Keeper::steady, holders_[id].is_up});
+    return is_kept_by_enough(keepers);
   }
 
   RecoveryVerdict verdict() const {
@@ -213,8 +217,7 @@ class History {
     record_deletion(id, catalog_.datasets.at(id).stamp.for_deletion_in(directory_.generation));
     deleted_at_[id] = step_;
     std::erase_if(confirmed_, [id](const auto& entry) { return entry.first.first == id; });
-    if (are_most_of(counted(), up()) && !directory_.recovering && directory_.write_offs.holders().empty())
-      deleted_.insert(id);
+    if (are_enough_up() && !directory_.recovering && directory_.write_offs.holders().empty()) deleted_.insert(id);
   }
 
   void record_deletion(DatasetId id, DatasetStamp stamp) {
@@ -230,7 +233,7 @@ class History {
     }
     const int token = catalog_.tokens.extract(catalog_.tokens.begin()).key();
     catalog_.lost_tokens.insert(token);
-    if (are_most_of(counted(), up())) revoked_tokens_.insert(token);
+    if (are_enough_up()) revoked_tokens_.insert(token);
   }
 
   void switch_some() {
@@ -315,7 +318,7 @@ class History {
       if (holders_[id].is_up && catalog_.members.insert(id).second && step_ > 1) catalog_.newcomers.insert(id);
     }
     for (const HolderId id : up()) catalog_.leavers.insert(holders_[id].leavers.begin(), holders_[id].leavers.end());
-    for (const HolderId id : up()) catalog_.members.insert(holders_[id].known.begin(), holders_[id].known.end());
+    if (recover_holders() && !directory_.is_lost) commit(plan_loss);
     const bool had_more = recover_tokens() + recover_datasets() + recover_blocks() > 0;
     if (had_more) commit(plan_loss);
     for (const HolderId id : up()) {
@@ -330,6 +333,15 @@ class History {
     // An accepted loss that took nothing excuses no later one.
     if (!directory_.recovering && directory_.write_offs.holders().empty() && has_all_blocks() && !has_rivals())
       accepts_loss_ = false;
+  }
+
+  bool recover_holders() {
+    bool has_found = false;
+    for (const HolderId id : up()) {
+      for (const HolderId other : holders_[id].known)
+        has_found |= catalog_.members.insert(other).second && !catalog_.leavers.contains(other);
+    }
+    return has_found;
   }
 
   int recover_tokens() {
@@ -392,15 +404,18 @@ class History {
     for (const HolderId id : up()) tell(id);
     std::vector<OlderHolder> older;
     Ids aware;
-    for (const HolderId id : counted()) {
-      if (catalog_.newcomers.contains(id)) continue;
+    for (const HolderId id : members([this](HolderId member) { return !catalog_.newcomers.contains(member); })) {
+      if (is_given_up(id) && directory_.write_offs.holders().at(id).loss_accepted()) continue;
       older.push_back({group_of(id), holders_[id].is_up});
       if (holders_[id].is_up) aware.insert(id);
     }
-    const bool is_left_out = groups_of(aware) < kCopies;
-    if (rule_ == OldRule::newcomer_takes_uploads || (is_newcomer_known(older) && !is_left_out))
-      catalog_.newcomers.clear();
+    if (rule_ == OldRule::newcomer_takes_uploads) catalog_.newcomers.clear();
+    if (catalog_.newcomers.empty() || !is_newcomer_known(older)) return;
+    if (groups_of(aware) < kCopies) barely_known_.insert(catalog_.newcomers.begin(), catalog_.newcomers.end());
+    if (!overlooks_barely_known()) catalog_.newcomers.clear();  // Left out: see the journal.
   }
+
+  bool overlooks_barely_known() const { return !std::ranges::includes(catalog_.members, barely_known_); }
 
   void tell(HolderId id) {
     ModelHolder& holder = holders_[id];
@@ -435,7 +450,7 @@ class History {
   void check_denials() {
     for (const auto& [block, content] : confirmed_) {
       const bool is_denied = !directory_.recovering && !catalog_.blocks.contains(block);
-      require(accepts_loss_ || !is_denied, "a saved block was denied");
+      require(accepts_loss_ || overlooks_barely_known() || !is_denied, "a saved block was denied");
     }
   }
 
@@ -464,6 +479,7 @@ class History {
   std::set<DatasetId> deleted_;
   std::set<int> revoked_tokens_;
   Ids drained_;
+  Ids barely_known_;  // They were admitted while older holders of under three groups were up.
   bool accepts_loss_ = false;
   std::string broken_;
 };

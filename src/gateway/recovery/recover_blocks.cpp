@@ -121,7 +121,8 @@ class TimestepRecovery {
     const Directory& directory = context_.catalog.directory();
     const MissedHolders missed = missed_holders(directory, report_);
     const size_t unseen = std::max(missed.groups.size(), unseen_groups(context_, survey_, report_).size());
-    if (missed.names.empty() || (!directory.is_lost && unseen < kCopies)) return;
+    const bool may_be_overruled = !missed.names.empty() && (directory.is_lost || unseen >= kCopies);
+    if (!may_be_overruled && !needs_accepting(context_, survey_, report_)) return;
     const size_t count = std::erase_if(blocks, [&](const FoundBlock& block) {
       const bool is_proven = block.has_receipt && !(directory.is_lost && missed.groups.size() >= kCopies);
       if (!is_proven) survey_.put_off.insert(block.holders.begin(), block.holders.end());
@@ -129,6 +130,7 @@ class TimestepRecovery {
     });
     if (count == 0) return;
     report_.blocks_put_off += count;
+    if (missed.names.empty()) return;  // The verdict's remark says what to do.
     report_.warnings.push_back(
         fmt::format("{}: nothing proves that {} blocks were saved, so they come back only when these are started or "
                     "written off: {}",

@@ -70,12 +70,31 @@ std::optional<uint32_t> first_other_time(const Dataset& a, const Dataset& b) {
   return in_a - a.times.begin();
 }
 
+// Those whose holders have blocks of later timesteps come first, and then the longer ones. A refused append can leave
+// a long note with no block behind it.
+std::vector<HolderSurvey::Version> versions_by_weight(const HolderSurvey::OfDataset& found) {
+  std::map<HolderId, uint32_t> filled;
+  for (const auto& [timestep, holders] : found.timesteps) {
+    for (const HolderId holder : holders) filled[holder] = timestep + 1;
+  }
+  std::vector<HolderSurvey::Version> versions;
+  std::map<HolderSurvey::Version, uint32_t> weights;
+  for (const auto& [version, holders] : std::views::reverse(found.described)) {
+    versions.push_back(version);
+    for (const HolderId holder : holders) weights[version] = std::max(weights[version], filled[holder]);
+  }
+  std::ranges::stable_sort(versions, std::greater(), [&](const auto& version) { return weights.at(version); });
+  return versions;
+}
+
 // The longest note that continues the record, or else the record, which may be null. A restored catalog may have given
 // a timestep another time than some holders know it by. Their blocks are taken out of `found` from there on.
 Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurvey::OfDataset& found,
                                      RecoveryReport& report) {
   DatasetPtr newest = context.catalog.directory().find(id);
-  for (const auto& [version, holders] : std::views::reverse(found.described)) {
+  const std::vector<HolderSurvey::Version> versions = versions_by_weight(found);
+  for (const HolderSurvey::Version& version : versions) {
+    const std::vector<HolderId>& holders = found.described.at(version);
     if (newest && !version.growth.prevails_over(growth_of(*newest)) &&
         version.times_digest == times_digest(newest->description, version.growth.timesteps)) {
       continue;
@@ -119,6 +138,15 @@ Async<wire::DatasetNote> guess_note(Context& context, DatasetId id, const Holder
   co_return note;
 }
 
+// An absent holder may have the true description.
+Async<> put_off_guess(Catalog& catalog, const HolderSurvey::OfDataset& found, HolderSurvey& survey) {
+  for (const auto& [timestep, holders] : found.timesteps) survey.put_off.insert(holders.begin(), holders.end());
+  const std::function mark = [](const Directory& directory, Txn& txn) {
+    if (!directory.is_lost) plan_loss(txn);
+  };
+  co_await catalog.edit(mark);
+}
+
 Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurvey& survey, RecoveryReport& report) {
   std::vector<wire::DatasetNote> notes;
   for (auto& [id, found] : survey.datasets) {
@@ -128,7 +156,11 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
     if (!on_record && found.described.empty() && found.timesteps.empty()) continue;
     const DatasetPtr newest = co_await newest_description(context, id, found, report);
     if (!newest) {
-      notes.push_back(co_await guess_note(context, id, found));
+      if (missed_holders(directory, report).names.empty() && !needs_accepting(context, survey, report)) {
+        notes.push_back(co_await guess_note(context, id, found));
+      } else {
+        co_await put_off_guess(context.catalog, found, survey);
+      }
       continue;
     }
     DatasetEntry merged = *newest;

@@ -134,7 +134,7 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
   if (is_closed(directory, *dataset)) co_await await_listing(deadline);
   if (is_closed(directory, *dataset) && (directory.is_lost || !is_repeat))
     throw still_recovering("datasets from before that take no uploads", remark());
-  if (directory.is_lost && !verdict().knows_leavers) {
+  if ((directory.is_lost || context_.recollection.is_blank) && !verdict().knows_leavers) {
     co_await await_listing(deadline);
     if (!verdict().knows_leavers) {
       throw still_recovering("the holders that are up may have been drained",

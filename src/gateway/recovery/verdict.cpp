@@ -30,6 +30,11 @@ bool counts_against_majority(const HolderStanding& holder) {
   return may_yet_tell(holder) && holder.presence != long_gone;
 }
 
+bool has_heard_half(std::span<const HolderStanding> holders) {
+  return !holders.empty() &&
+         std::ranges::count_if(holders, std::not_fn(shows_too_little)) >= std::ranges::count_if(holders, may_yet_tell);
+}
+
 bool could_have_all_copies(std::span<const HolderStanding> holders, bool (*is_one)(const HolderStanding&),
                            std::set<int> groups = {}) {
   for (const HolderStanding& holder : holders) {
@@ -65,15 +70,12 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
   // Every holder that is up is told of a new dataset. A deletion needs only most of them, in whatever groups.
   verdict.knows_names = has_heard_enough || would_show_any_block;
   const bool awaits_nobody = would_show_any_block && verdict.awaited.empty() && verdict.to_list.empty();
-  // The part-time holders that answer may all have slept through a deletion. And an old catalog's absences are old.
-  int steady_lead = 0;
-  for (const HolderStanding& holder : holders) {
-    if (!holder.is_part_time && !shows_too_little(holder)) ++steady_lead;
-    if (!holder.is_part_time && may_yet_tell(holder)) --steady_lead;
-  }
-  const bool has_heard_half = has_heard_enough || (answered > 0 && answered == against);
-  verdict.knows_deletions = awaits_nobody || (has_heard_half && steady_lead >= 0);
-  verdict.knows_leavers = !is_lost || !could_have_all_copies(holders, may_yet_tell);
+  verdict.knows_leavers = !could_have_all_copies(holders, may_yet_tell);
+  // It must meet each of the quorums in access/keepers.h. An old catalog's absences tell nothing of later ones.
+  std::vector<HolderStanding> steady;
+  std::ranges::remove_copy_if(holders, std::back_inserter(steady), &HolderStanding::is_part_time);
+  verdict.knows_deletions =
+      awaits_nobody || (has_heard_half(holders) && (steady.empty() ? verdict.knows_leavers : has_heard_half(steady)));
   return verdict;
 }
 

@@ -41,7 +41,7 @@ struct HolderStanding {
 struct RecoveryVerdict {
   bool is_over = false;
   bool knows_names = false;                 // Enough holders have answered for a dataset's name to count as free.
-  bool knows_deletions = false;             // Most holders note each, and most steady ones, so half of both will do.
+  bool knows_deletions = false;             // Of the holders that noted each, one has told of it.
   bool knows_leavers = false;               // Holders in three groups note the end of a drain, so one has told of it.
   std::vector<std::string> to_list;         // They are up, and have yet to answer.
   std::vector<std::string> awaited;         // They are down, and neither listed nor written off.

@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
+#include "gateway/access/keepers.h"
+
 namespace dlvr {
 namespace {
 
@@ -44,6 +48,23 @@ TEST_F(Verdicts, HoldersThatMayHaveSleptThroughADeletionDoNotSettleIt) {
 TEST_F(Verdicts, HoldersThatWereAwayAtTheBackupMayKnowOfADeletion) {
   start(7, 4, long_gone);
   EXPECT_FALSE(after_loss().knows_deletions);
+}
+
+TEST_F(Verdicts, NoChoiceOfHoursLetsARecoveryMissAllWhoNotedADeletion) {
+  constexpr int kHolders = 6, kStates = 5;  // Each may be steady or awake, with the note or without, or asleep.
+  for (int choice = 0; choice < std::pow(kStates, kHolders); ++choice) {
+    start(kHolders, 0);
+    std::vector<Keeper> keepers;
+    for (int i = 0, rest = choice; i < kHolders; ++i, rest /= kStates) {
+      const int state = rest % kStates;
+      keepers.push_back({holders[i].group, static_cast<Keeper::Hours>(state / 2), state % 2 == 1});
+      holders[i].is_part_time = keepers[i].hours != Keeper::steady;
+      if (!keepers[i].has_noted) continue;
+      holders[i].listing = unlisted;
+      holders[i].presence = long_gone;
+    }
+    ASSERT_FALSE(is_kept_by_enough(keepers) && after_loss().knows_deletions) << choice;
+  }
 }
 
 TEST_F(Verdicts, ALossWaitsForEveryHolderHoweverLongItIsAway) {

@@ -28,11 +28,17 @@ bool DatasetNotes::Outline::gives_way_to(const Outline& other) const {
           other.name_checksum != name_checksum);
 }
 
-DatasetNotes::DatasetNotes(Disk& disk) : disk_(disk) {
+std::vector<DatasetId> DatasetNotes::list(Disk& disk) {
+  std::vector<DatasetId> datasets;
   for (const std::string& name : disk.list()) {
     const DatasetId dataset = std::strtoull(name.c_str(), nullptr, 16);
-    if (name.ends_with(kSuffix) && name == name_of(dataset)) unread_.insert(dataset);
+    if (name.ends_with(kSuffix) && name == name_of(dataset)) datasets.push_back(dataset);
   }
+  return datasets;
+}
+
+DatasetNotes::DatasetNotes(Disk& disk) : disk_(disk) {
+  for (const DatasetId dataset : list(disk)) unread_.insert(dataset);
   load_unread();
 }
 

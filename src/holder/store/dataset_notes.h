@@ -18,6 +18,9 @@ class DatasetNotes {
   static constexpr std::string_view kSuffix = ".dataset";
 
   // Leaves out damaged files, so that a gateway sends those notes again.
+  // Those that have a file, whether or not it can be read.
+  static std::vector<DatasetId> list(Disk& disk);
+
   explicit DatasetNotes(Disk& disk);
 
   // Whether it has left one out since this was last asked.

@@ -47,7 +47,7 @@ wire::BlockSummaries summarize_blocks(StorageWorkers& workers, const wire::Summa
 }  // namespace
 
 Async<> require_admitted(const FolderNote& folder) {
-  for (const Time deadline = Clock::now() + kAdmissionPatience; folder.other_authority() != 0;) {
+  for (const Time deadline = Clock::now() + kAdmissionPatience; !folder.is_admitted();) {
     if (Clock::now() >= deadline) throw Fault(FaultKind::unavailable, "not_joined", "the holder has not joined yet");
     co_await sleep_for(kLookAgain);
   }

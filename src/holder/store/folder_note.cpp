@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/base/fault.h"
-#include "holder/store/dataset_notes.h"
 #include "holder/store/note_file.h"
 #include "holder/store/pack.h"
 
@@ -18,6 +17,8 @@ FolderNote::FolderNote(Disk& disk, uint64_t authority) : disk_(disk), authority_
   const NoteState state = load_note(disk, kFileName, note);
   joined_under_ = note.authority();
   if (!is_empty && joined_under_ != authority) other_authority_ = joined_under_;
+  if (joined_under_ == 0) unvouched_ = DatasetNotes::list(disk);
+  is_admitted_ = other_authority_ == 0 && unvouched_.empty();
   has_gaps_ = note.has_gaps();
   is_refilling_ = note.is_refilling() || (state == NoteState::absent && is_empty);
   // Releases up to 0.4.0 kept no such file.
@@ -27,6 +28,7 @@ FolderNote::FolderNote(Disk& disk, uint64_t authority) : disk_(disk), authority_
 void FolderNote::note_joined() {
   const std::lock_guard lock(mutex_);
   other_authority_ = 0;
+  is_admitted_ = true;
   if (std::exchange(joined_under_, authority_) != authority_) save();
 }
 

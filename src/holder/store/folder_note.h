@@ -2,7 +2,9 @@
 
 #include <atomic>
 #include <mutex>
+#include <vector>
 
+#include "holder/store/dataset_notes.h"
 #include "holder/store/disk.h"
 
 namespace dlvr {
@@ -18,7 +20,10 @@ class FolderNote {
 
   // The authority under which the folder was filled, if that was another. It may be an earlier one of this cluster.
   uint64_t other_authority() const { return other_authority_; }
-  // A gateway has let it in.
+  // The datasets that it has notes of, if it names no authority at all, as up to 0.4.0.
+  std::vector<DatasetId> unvouched_datasets() const { return is_admitted_ ? std::vector<DatasetId>() : unvouched_; }
+  // A folder with either tells nothing until a gateway has let it in.
+  bool is_admitted() const { return is_admitted_; }
   void note_joined();
 
   // While it has gaps, what it lacks proves nothing.
@@ -36,7 +41,8 @@ class FolderNote {
   std::mutex mutex_;
   uint64_t joined_under_ = 0;
   std::atomic<uint64_t> other_authority_ = 0;
-  std::atomic<bool> has_gaps_ = false, is_refilling_ = false;
+  std::vector<DatasetId> unvouched_;
+  std::atomic<bool> is_admitted_ = false, has_gaps_ = false, is_refilling_ = false;
 };
 
 }  // namespace dlvr

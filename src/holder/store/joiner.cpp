@@ -83,6 +83,7 @@ Async<bool> Joiner::try_join(std::string gateway) {
     join.set_address(node_.config().advertise);
     join.set_run(node_.endpoint().run());
     join.set_other_authority(folder_.other_authority());
+    for (const DatasetId dataset : folder_.unvouched_datasets()) join.add_unvouched_datasets(dataset);
     join.set_speed(speed_());
     join.set_part_time(node_.config().holder.part_time);
     connection = co_await node_.endpoint().dial(gateway, Role::gateway, std::string());
@@ -92,10 +93,14 @@ Async<bool> Joiner::try_join(std::string gateway) {
     refusal_.clear();
   } catch (const Fault& fault) {
     if (fault.reason == "other_cluster") {
+      const std::string cure =
+          folder_.other_authority() == 0
+              ? "the catalog has forgotten all its datasets: recover from an empty catalog with this holder running"
+              : fmt::format("from before a new site that the catalog has forgotten, delete only its file `{}`",
+                            FolderNote::kFileName);
       spdlog::error(
-          "{} has the data of another cluster: empty it, or choose another data_dir. If it is this cluster's, from "
-          "before a new site that the catalog has forgotten, delete only its file `{}`",
-          node_.config().data_dir.string(), FolderNote::kFileName);
+          "{} has the data of another cluster: empty it, or choose another data_dir. If it is this cluster's, {}",
+          node_.config().data_dir.string(), cure);
       spdlog::default_logger()->flush();
       std::_Exit(1);
     }

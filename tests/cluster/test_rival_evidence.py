@@ -1,0 +1,86 @@
+"""Where holders disagree after a loss of the catalog, what was confirmed prevails."""
+
+from __future__ import annotations
+
+from catalog_records import lose_catalog
+from harness import StartCluster
+from test_forgetful_catalog import SERIES, append, append_and_save, only_these_run, ready_times, restore
+from test_recovery import await_recovery, datasets_of, write_off
+from test_recovery_quorums import expect, open_case
+from test_unheard_holders import NO_REPAIR
+from uploads import Noise
+
+
+def test_a_write_off_that_needs_accepting_lets_no_unconfirmed_copy_in(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=4)
+    stray, *homes = cluster.holders
+    refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    for holder in homes:
+        holder.snapshot()
+    only_these_run(cluster, cluster.holders[:3])
+    refused.put_all()
+    # One copy with no receipt is what an upload leaves that is cut short.
+    stray.kill()
+    (receipts,) = stray.dir.glob("*.receipts")
+    receipts.unlink()
+    for holder in homes:
+        holder.roll_back()
+    restore(cluster, homes)
+    write_off(cluster, [stray])
+    saved.put_all()
+
+    cluster.gateways[0].kill()
+    only_these_run(cluster, [stray])
+    lose_catalog(cluster)
+    assert "--accept-loss" in write_off(cluster, homes)
+    only_these_run(cluster, cluster.holders)
+    await_recovery(cluster)
+    saved.assert_reads_back()
+
+
+def test_no_description_is_guessed_while_a_holder_may_have_it(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=3)
+    noise, first = Noise(cluster, side=1).put_all(), cluster.holders[0]
+    for node in cluster.gateways + cluster.holders:
+        node.kill()
+    (note,) = first.dir.glob("*.dataset")
+    note.write_bytes(note.read_bytes().replace(b"noise", b"noisy"))
+    first.restart()
+    lose_catalog(cluster)
+    assert cluster.run("recover", check=False).returncode == 3
+    only_these_run(cluster, cluster.holders)
+    await_recovery(cluster)
+    assert datasets_of(cluster).keys() == {"noise"}
+    noise.assert_reads_back()
+
+
+def test_times_with_no_block_give_way_to_a_saved_timestep(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    assert [append(cluster, time).status for time in (1, 2)] == [200, 200]
+    restore(cluster, cluster.holders[3:])
+    write_off(cluster, cluster.holders[:3], "--accept-loss")
+    append_and_save(cluster, 3)
+    cluster.gateways[0].kill()
+    only_these_run(cluster, cluster.holders)
+    lose_catalog(cluster)
+    cluster.run("recover", check=False)
+    assert ready_times(cluster) == [3]
+
+
+@open_case("a recovery does not question the blocks that a back-up has on record")
+def test_a_restore_brings_back_no_block_whose_loss_was_accepted(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    given_up, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    homes = given_up.put_all().holders(0)
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, [holder for holder in cluster.holders if holder not in homes])
+    lose_catalog(cluster)
+    write_off(cluster, homes, "--accept-loss")
+    saved.put_all()
+    restore(cluster, cluster.holders)
+    cluster.run("recover", check=False)
+    expect(saved.get(0).body == given_up.cut(0), False)
