@@ -111,6 +111,14 @@ Async<std::set<BlockId>> blocks_without_copies(Context& context, BlockTable tabl
   co_return lost;
 }
 
+// A holder makes a cube in memory. So one that is placed whole may be made in parts.
+int edge_to_derive(const DatasetEntry& dataset) {
+  constexpr int kMostVoxels = 256;
+  int edge = std::min(dataset.cluster_edge, kMostVoxels / dataset.description.geometry.block);
+  while (dataset.cluster_edge % edge != 0) --edge;
+  return edge;
+}
+
 class Deriver {
  public:
   Deriver(Context& context, Layouts& layouts, UploadTarget target, const wire::Formula& formula)
@@ -206,7 +214,8 @@ class Deriver {
     }
     if (std::ranges::all_of(cubes_.blocks_of(cube), [&](BlockId block) { return is_saved(table.replicas()[block]); }))
       co_return std::nullopt;
-    co_return layout->preferred_replicas(table, cubes_, cube);
+    const Cubes placed(target_.geometry(), target_.dataset->cluster_edge);
+    co_return layout->preferred_replicas(table, placed, placed.of(cubes_.blocks_of(cube).front()));
   }
 
   Async<wire::DeriveBlocks> message_for(BlockId corner) {
@@ -217,7 +226,7 @@ class Deriver {
     *message.mutable_formula() = formula_;
     message.set_id(random_id());
     message.set_corner(corner);
-    message.set_edge(target_.dataset->cluster_edge);
+    message.set_edge(edge_to_derive(*target_.dataset));
     const LevelBox box{
         0, geometry.voxels_of(geometry.cell_around(geometry.block_at(corner), message.edge()), 0, kUploadMargin)};
     for (const DatasetPtr& input : inputs_) {
@@ -231,7 +240,7 @@ class Deriver {
   Layouts& layouts_;
   const UploadTarget target_;
   const wire::Formula& formula_;
-  const Cubes cubes_{target_.geometry(), target_.dataset->cluster_edge};
+  const Cubes cubes_{target_.geometry(), edge_to_derive(*target_.dataset)};
   std::vector<DatasetPtr> inputs_;
   std::set<BlockId> lost_;
   CubeId next_ = 0, done_ = 0;
