@@ -15,7 +15,7 @@ from harness import StartCluster, dlvr, etcdctl, pause_together, wait_for
 
 
 def checksum(key: bytes, value: bytes = b"") -> bytes:
-    return struct.pack("<Q", xxhash.xxh3_64_intdigest(value, xxhash.xxh3_64_intdigest(key)))
+    return b"\xf9\xff\xff\xff\x00" + struct.pack("<Q", xxhash.xxh3_64_intdigest(value, xxhash.xxh3_64_intdigest(key)))
 
 
 def test_a_back_up_passes_over_a_member_that_lacks_a_record(start_cluster: StartCluster, tmp_path: Path) -> None:
