@@ -12,10 +12,10 @@ import pytest
 import xxhash
 
 import dlvr
-from harness import wait_for
+from harness import afresh, manifest_of, wait_for
 from node_protocol import CALL, call, connect, field
 from test_reduction_memory import NO_REGIONS, peak_mb
-from uploads import status_of
+from uploads import in_parallel, status_of
 
 BLOCK_MB = 66
 DIGESTS, LISTED = 7, 8  # Fields of wire::Inventory.
@@ -57,7 +57,12 @@ def arrays():
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster, arrays):
-    cluster = start_module_cluster(*NO_REGIONS, "--set", "holder.drawing_mb=88")  # As with `--memory 500MB`.
+    cluster = start_module_cluster(*NO_REGIONS)
+    for holder in cluster.holders:
+        holder.kill()
+        holder.config_file.with_suffix(".limits").write_text('memory = "500MB"')
+        holder.restart()
+    cluster.wait_until_serving()
     load_apart(cluster, arrays, 256)
     return cluster
 
@@ -74,6 +79,20 @@ def test_a_derivation_fetches_in_slabs(cluster, arrays):
         dlvr.Client.local(cluster.dir).derive("product", "a * b * c")
     made = np.frombuffer(cluster.call("GET", "/v1/datasets/product/timesteps/0/blocks/0").body, "f4")
     assert np.allclose(made, (arrays["a"] * arrays["b"] * arrays["c"]).ravel(), rtol=1e-6, atol=0)
+
+
+def test_colours_from_other_holders_count_against_the_room(cluster):
+    view = {"dataset": "a", "colour_by": "b", "width": 128, "height": 128, "limit_ms": 50_000, "full_detail": True}
+    for other in cluster.holders[1:3]:
+        other.pause()
+    try:
+        with growth_below(6 * BLOCK_MB, cluster.holders[:1]):
+            answers = in_parallel(lambda _: cluster.call("POST", "/v1/frames", afresh(view)), range(3))
+    finally:
+        for other in cluster.holders[1:3]:
+            other.resume()
+        cluster.wait_until_serving()
+    assert [manifest_of(answer.body)["blocks"]["level"] for answer in answers] == [[0]] * 3
 
 
 def test_callers_that_stall_neither_fill_a_holder_nor_keep_others_out(cluster):

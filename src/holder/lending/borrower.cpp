@@ -13,6 +13,7 @@ constexpr size_t kStepBytes = 2 << 20;
 
 // A lender gets half of the time that is left for each step, so that another can still be tried.
 constexpr Duration kLongestPatience = 3s;
+constexpr Duration kLookForRoom = 10ms;
 
 bool are_met(std::span<const Need> needs) { return std::ranges::all_of(needs, &Need::is_met); }
 
@@ -63,18 +64,48 @@ void Borrower::keep(std::span<const Need> needs) {
   lending_.tell_gateways();
 }
 
+Async<> Borrower::gather(const Job& job, std::span<Need> needs, Time deadline) {
+  const bool has_colours = job.subject->colours.has_value();
+  if (has_colours) co_await lending_.take_own(job.subject->geometry, needs);
+  const size_t of_first = needs.size() / (has_colours ? 2 : 1);
+  co_await fetch(job, std::span(needs).first(of_first), false, deadline);
+  if (has_colours) co_await fetch(job, std::span(needs).subspan(of_first), true, deadline);
+}
+
+Async<std::shared_ptr<void>> Borrower::make_room(const Job& job, std::span<Need> needs, Time deadline) {
+  std::vector<Need> indices;
+  for (const Need& need : needs) {
+    indices.push_back({need.key, &TileIndex::nothing});
+    if (need.held) indices.back().hold(*need.held);
+  }
+  co_await gather(job, indices, deadline);
+  if (!are_met(indices)) co_return nullptr;
+  size_t bytes = 0;
+  for (size_t n = 0; n < needs.size(); ++n) {
+    needs[n].hold(std::move(*indices[n].held));
+    bytes += sizeof(float) * needs[n].held->tiles.index().crop_to(needs[n].wanted).count();
+  }
+  while (*held_bytes_ + bytes > drawing_bytes_) {
+    if (bytes > drawing_bytes_ || job.cancelled || Clock::now() >= deadline) co_return nullptr;
+    co_await sleep_for(kLookForRoom);
+  }
+  *held_bytes_ += bytes;
+  co_return std::shared_ptr<void>(held_bytes_.get(), [held = held_bytes_, bytes](void*) { *held -= bytes; });
+}
+
 Async<MakeBricks> Borrower::borrow(std::shared_ptr<const Job> job) {
   std::vector<Need> needs = needs_of(*job);
   const Time began = Clock::now();
-  const bool has_colours = job->subject->colours.has_value();
-  if (has_colours) co_await lending_.take_own(job->subject->geometry, needs);
-  const size_t of_first = needs.size() / (has_colours ? 2 : 1);
-  co_await fetch(*job, std::span(needs).first(of_first), false, began + job->task.time_left);
-  if (has_colours) co_await fetch(*job, std::span(needs).subspan(of_first), true, began + job->task.time_left);
+  std::shared_ptr<void> room;
+  if (drawing_bytes_ > 0) {
+    room = co_await make_room(*job, needs, began + job->task.time_left);
+    if (!room) co_return nullptr;
+  }
+  co_await gather(*job, needs, began + job->task.time_left);
   spdlog::debug("loan for frame {} task {} {} after {} ms", job->frame, job->task.id,
                 are_met(needs) ? "came" : "failed", (Clock::now() - began) / 1ms);
   if (!are_met(needs)) co_return nullptr;
-  MakeBricks make = [this, needs = std::move(needs)](const Job& drawn) {
+  MakeBricks make = [this, room, needs = std::move(needs)](const Job& drawn) {
     std::vector<std::shared_ptr<const Brick>> bricks(brick_offsets(drawn));
     auto need = needs.begin();
     for_each_brick(*drawn.subject, drawn.task, [&](size_t offset, const BrickKey&, bool) {

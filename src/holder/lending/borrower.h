@@ -11,8 +11,12 @@ class Borrower {
   using Decode =
       std::function<std::shared_ptr<const Brick>(const Geometry&, Level, const TileSet&, const TileSelection&)>;
 
-  Borrower(Endpoint& endpoint, BorrowedTiles& borrowed, LendingService& lending, Decode decode)
-      : endpoint_(endpoint), borrowed_(borrowed), lending_(lending), decode_(std::move(decode)) {}
+  Borrower(Endpoint& endpoint, BorrowedTiles& borrowed, LendingService& lending, Decode decode, size_t drawing_bytes)
+      : endpoint_(endpoint),
+        borrowed_(borrowed),
+        lending_(lending),
+        decode_(std::move(decode)),
+        drawing_bytes_(drawing_bytes) {}
 
   // Those under the job's stripes, from one lender after another. Gives nothing if they did not come in its time.
   Async<MakeBricks> borrow(std::shared_ptr<const Job> job);
@@ -20,12 +24,17 @@ class Borrower {
  private:
   std::vector<Need> needs_of(const Job& job) const;
   Async<> fetch(const Job& job, std::span<Need> needs, bool of_colours, Time deadline);
+  Async<> gather(const Job& job, std::span<Need> needs, Time deadline);
+  // Waits until their bricks fit. Hold the result while they are needed. Null if they do not in time.
+  Async<std::shared_ptr<void>> make_room(const Job& job, std::span<Need> needs, Time deadline);
   void keep(std::span<const Need> needs);
 
   Endpoint& endpoint_;
   BorrowedTiles& borrowed_;
   LendingService& lending_;
   const Decode decode_;
+  const size_t drawing_bytes_;  // For the decoded bricks of all tasks that borrow. 0: no limit.
+  const std::shared_ptr<std::atomic<size_t>> held_bytes_ = std::make_shared<std::atomic<size_t>>();
 };
 
 }  // namespace dlvr

@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 // Drawing, other work and the cache get a third each of what the program leaves. But drawing needs no more than two
 // large tasks take, and other work no less than its steps on the largest blocks.
 constexpr double kProgramMb = 30, kLeastWorkMb = 270, kAmpleDrawingMb = 1200;
+constexpr double kLeastDrawingMb = 136;  // A block of 256 with its colours.
 // The queue may hold on to tiles that the cache has given up.
 constexpr double kMemoryPerCacheMb = 1.5;
 
@@ -143,7 +144,8 @@ void OwnerLimits::apply_to(NodeConfig& config) const {
   if (!memory.empty()) {
     const double memory_mb = amount(memory, kSizes, 500 * kMb, "memory must be 500MB or more, such as 8GB");
     const double work_mb = std::clamp((memory_mb - kProgramMb) / 3, kLeastWorkMb, kAmpleDrawingMb);
-    const double free_mb = memory_mb - kProgramMb - work_mb, drawing_mb = std::min(free_mb / 2, kAmpleDrawingMb);
+    const double free_mb = memory_mb - kProgramMb - work_mb,
+                 drawing_mb = std::clamp(free_mb / 2, kLeastDrawingMb, kAmpleDrawingMb);
     lower(holder.drawing_mb, drawing_mb);
     holder.cache_mb = std::min<int64_t>(holder.cache_mb, (free_mb - drawing_mb) / kMemoryPerCacheMb);
   }
