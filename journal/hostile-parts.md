@@ -21,3 +21,8 @@ The other way is to confirm no revocation while a gateway is silent, which lets 
 A browser's boundary is the origin, and a path is no part of it. The viewer stores no token under a path, cannot be framed, and now [cuts its tie to the page that opens it](bugs/opener-scripts-the-viewer.md).
 
 No header can close the rest. Another page of the host can rewrite its own address to the viewer's and show a copy of the sign-in form, or register a service worker for `/` that replaces the viewer. No code of dlvr's runs in either case. Only a host name of its own protects against that.
+
+## What the hash costs an upload
+
+`dlvr ingest` loaded 134 MB of noise in blocks of 256, which is 154 MB with borders and coarser levels. In four runs SHA-256 took 0.11 to 0.13 s of the loader's 2.6 to 3.8 s of processor time, or 3 to 5%.
+That is 1.3 GB/s a core, on a busy EPYC with SHA instructions. A wrapper around `EVP_DigestUpdate` read the threads' clocks.

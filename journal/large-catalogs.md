@@ -83,3 +83,28 @@ etcd still took 0.9 cores afterwards, while the gateway was reading summaries. T
 - The scrub reads 100 kB/s, so 20 fields take it about 30 hours for each member.
 - Every gateway keeps all homes, at 55 MB a field. Fingerprints are over half of that, and could go to the disk too.
 - Filling a gateway's disk shares its link with frames. What that costs them was not measured.
+
+## A gateway while 1,200 timesteps are viewed
+
+A real gateway served one frame of each of 1,200 timesteps of 64 blocks, three times over. `summaries_mb` was 8 and `recent_frames_mb` 4, so that both caches filled early, as the defaults would with large timesteps.
+
+| frames so far | 1 | 200 | 400 | 600 | 1,200 | 2,400 | 3,600 |
+|---|---|---|---|---|---|---|---|
+| anonymous memory, MiB | 10 | 40 | 47 | 49 | 51 | 52 | 52 |
+
+About 296 timesteps stayed in memory. Each of the three holders stayed at 72 MiB or less, with a cache of 32.
+
+## Why deletions and revocations stay on record
+
+A holder or a back-up of any age may return. Without its deletion's record a dataset would then come back, and without its revocation's a token would work again. No age makes dropping them safe.
+
+We wrote 50,000 of each straight into the catalog of three holders, on three overloaded cores.
+
+| | with none | with 100,000 |
+|---|---|---|
+| a member's file | under 0.1 MB | 16.5 MB |
+| anonymous memory of a member, gateway and holder | 25, 9 and 6 MiB | 151, 85 to 104, and 18 MiB |
+| a gateway's start | 0.7 s | 7 and 16 s |
+| a revocation | 0.05 s | 1.2 and 1.8 s |
+
+The holders had to learn them all at once. After a minute they had 9.5 MB of notes and were not through, so two further deletions were in force but refused as `unsettled`. We did not wait for the end.
