@@ -118,7 +118,7 @@ A model compared these commits with today's tests.
 | `49f342a9` | Python may take a smaller PNG in the failover on saturated holders. | Loosened, for a refusal that comes before the fault. It is not restored here. |
 | `44b4d12c`, `108f971e` | The slow revocation's expected failure was no longer strict. | The bug is fixed, and the test must now pass, within the same 20 s. |
 | `108f971e` | A holder was slowed 400 times, and not 1,000, during a drain. | Restored, since the note that held the drain up is no longer paced. |
-| `496f65f6` | Two cases of copying at 3,000 holders became expected failures. | Both must now pass: one at its old bar, the other at one that [the links allow](copying.md). The scavenger's bar beside bursts stays lowered. It concerns speed alone. |
+| `496f65f6` | Two cases of copying at 3,000 holders became expected failures. | Both must now pass: one at its old bar, the other at one that [the links allow](copying.md). The test of the scavenger beside steady traffic, which `f7e20c2f` had replaced with one of bursts, is back at its first bars. |
 | `813a8e0a` | A timeout may come earlier the longer its delivery took, with no cap. | Kept, as that is the rule: 250 ms and twice the real delivery. The old check credited a guessed delivery too. A new test holds the checker to the rule within 1 ms. |
 | `1291d574`, `0eecb5fb` | A lagging gateway gets 30 tries, and not 8. | Kept. A false denial now fails the test at once, where it used to be passed over. |
 | `c34ff415` | Recovery became automatic, and its tests were rewritten. | Most changes follow from that, such as 503 for 409, or no refusal before a `dlvr recover` that is no longer needed. Three checks had been weakened without need, and are exact again: an append's reason, an upload's status, and the complaint about an unsettled deletion. |
