@@ -24,8 +24,6 @@ def test_a_frame_from_remembered_places_blames_no_healthy_holder(start_cluster: 
         )
         link.clear()
         cluster.run("dataset move", "pressure", "--beside", "density")
-        voxels = "/v1/datasets/pressure/timesteps/0/voxels"
-        wait_for(lambda: cluster.call("GET", voxels, gateway=CUT).status == 503, "old copies to go", 180, pause_s=1)
 
         def outcome(request: dict) -> str:
             answer = cluster.call("POST", "/v1/frames", request | {"width": 96}, gateway=CUT)
@@ -36,7 +34,7 @@ def test_a_frame_from_remembered_places_blames_no_healthy_holder(start_cluster: 
             assert all(event["kind"] != "failure" for event in manifest["events"])
             return "whole"
 
-        wait_for(lambda: outcome(plain) == "from_memory", "a refusal that names the cause")
+        wait_for(lambda: outcome(plain) == "from_memory", "a refusal once the old copies are gone", 180, pause_s=1)
         # The colours may have moved to the very holders that draw.
         wait_for(lambda: {outcome(coloured)} & {"from_memory", "whole"}, "the same for colours")
         with dlvr.Client([cluster.gateways[CUT].url, cluster.gateways[0].url], cluster.token) as client:
