@@ -78,7 +78,8 @@ A cold start with no sign of a loss refuses no frame and no read.
 `recovery/model_test.cpp` draws histories of 40 steps on 3 to 10 holders: uploads, deletions, reloads, tokens, joins, drains, wipes, repair, back-ups, restores, old images, power cuts and write-offs.
 The verdicts, stamps, choice of blocks, quorums and marks are the real functions. The passes around them are modelled, as single steps, so it finds no race. No gateway remembers anything.
 
-20,000 seeds break no promise, and CI runs 5,000. Each of seven old rules, put back, breaks one within 20,000: a deletion that covers everything, or all earlier clock times; a write-off that lasts for ever;
+CI runs 5,000 seeds. The first to break a promise is 77,259: after write-offs one holder alone notes a token's end, old images come back without it, and it is wiped. That is a row of the table below.
+Each of seven old rules, put back, breaks one within 20,000: a deletion that covers everything, or all earlier clock times; a write-off that lasts for ever;
 an emptied holder that is a witness, or is whole at once; and uploads to newcomers, or to drained holders.
 With one fixed mixture of steps, 3,000 seeds found only the first two. Each seed now draws its own mixture, and holders often swap places with those that are down.
 
@@ -108,6 +109,7 @@ Likewise a deletion stays `unsettled` while half of the holders are down, since 
 ## Not built yet
 
 - A back-up from before an accepted loss brings back the content that was given up, in place of the one saved since. A recovery does not question what is on record.
+- A deletion that is confirmed during a recovery is undone by an older upload whose generation only absent holders know.
 - A description that was guessed, once all other holders were written off, keeps its stand-in name when they return.
 - Old images of the members *and* of a gateway: until the first holder has answered, in some 0.1 s, that gateway answers from summaries of a dataset that was deleted.
 - Quorums for deletions go by the restored list of holders and of their hours, which may have changed since.

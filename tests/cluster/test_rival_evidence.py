@@ -84,3 +84,20 @@ def test_a_restore_brings_back_no_block_whose_loss_was_accepted(start_cluster: S
     restore(cluster, cluster.holders)
     cluster.run("recover", check=False)
     expect(saved.get(0).body == given_up.cut(0), False)
+
+
+@open_case("a deletion covers no generation that its catalog has yet to hear of")
+def test_a_deletion_in_a_recovery_covers_an_older_upload(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=7)
+    noise = Noise(cluster, side=1)
+    cluster.back_up(cluster.dir / "old.db")
+    restore(cluster, cluster.holders)
+    await_recovery(cluster)
+    only_these_run(cluster, cluster.holders[4:])
+    noise.put_all()
+    restore(cluster, cluster.holders[:4])
+    cluster.run("recover", check=False)
+    deletion = cluster.call("DELETE", "/v1/datasets/noise").status
+    only_these_run(cluster, cluster.holders)
+    cluster.run("recover", check=False)
+    expect(deletion == noise.get(0).status == 200, False)
