@@ -126,6 +126,17 @@ def test_the_holders_logs_bear_out_every_event_and_no_forged_one(start_cluster: 
     assert flaws == ["its holder was never asked", "its holder was well"]
 
 
+def test_the_holders_logs_bear_out_the_timeouts_of_holders_that_crawl(start_cluster: StartCluster) -> None:
+    record = start(start_cluster, "--slowdown", "5:5", *NO_REGIONS)
+    record.post(VIEW)
+    # This is no outage on record, so only a holder's own log can bear out its event.
+    for name in homes_of(record.cluster, 21):
+        record.cluster.fault("slow", record.cluster.node(name), 1000)
+    timed_out = record.post(afresh(VIEW))
+    assert "timeout" in {event["kind"] for event in events_of(timed_out)}
+    assert list(check_events(record)) == []
+
+
 def test_a_holders_word_that_it_lacks_blocks_counts_only_once_it_could_be_heard(start_cluster: StartCluster) -> None:
     record = start(start_cluster)
     exchange, holder = record.post(VIEW | {"limit_ms": 60_000}), record.cluster.holders[0]

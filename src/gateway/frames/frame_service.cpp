@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 constexpr Duration kIdleTick = 100ms;
 // A holder is heard only at the end of a TLS record, and other connections' records share its link.
 constexpr double kBytesBetweenWords = 64 << 10;
+static_assert(kHeartbeat < kMissedHeartbeat && kHeartbeat + kReceiptOverdue <= kTellingSilence);
 
 int thread_count(int most) { return std::clamp<int>(usable_cores(), 2, most); }
 
@@ -152,8 +153,9 @@ void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& ti
 void FrameService::order(HolderId holder, const Order& order) {
   const std::optional<Order> with_tickets = loan_desk_.with_tickets(holder, order);
   const wire::Order message = lines_[holder].encoder.encode(with_tickets ? *with_tickets : order);
-  lines_[holder].receipts.note_ordered(order.reads_ahead ? Clock::now()
-                                                         : scheduler_.fleet().holders()[holder].last_booked);
+  lines_[holder].receipts.note_ordered(
+      order.reads_ahead ? Clock::now() : scheduler_.fleet().holders()[holder].last_booked,
+      std::ranges::any_of(order.tasks, is_hurried_sketch));
   note_receipts(holder);
   send(holder, message, message.view().transfer().points_size() * sizeof(double));
 }
@@ -182,7 +184,7 @@ void FrameService::send(HolderId holder, const Message& message, size_t paced_by
 void FrameService::write(HolderId holder, Connection& to, const Protobuf& message) {
   to.send(message, Lane::frame);
   if (!dynamic_cast<const wire::Order*>(&message)) return;
-  lines_[holder].receipts.note_written();
+  lines_[holder].receipts.note_written(Clock::now());
   note_receipts(holder);
 }
 
@@ -198,7 +200,8 @@ void FrameService::note_silences(Time now) {
   if (has_stalled || model.link.is_full(now) || model.link.is_congested(now)) listening_since_ = now;
   for (size_t id = 0; id < lines_.size(); ++id) {
     HolderModel& holder = model.holders()[id];
-    const Time since = now - kTellingSilence - from_seconds(kBytesBetweenWords * holder.link_s_per_byte);
+    const Duration on_link = from_seconds(kBytesBetweenWords * holder.link_s_per_byte);
+    const Time since = now - on_link - lines_[id].receipts.telling_silence(holder.round_trip + on_link, now);
     const bool has_no_news = std::max(holder.last_heard, listening_since_) < since;
     const FleetMember* member = has_no_news ? fleet_.find(static_cast<HolderId>(id)) : nullptr;
     holder.is_silent =

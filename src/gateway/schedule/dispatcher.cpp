@@ -16,6 +16,8 @@ constexpr TaskId kTasksPerPass = 1 << 22;
 constexpr double kTailShare = 0.2;
 // Of a frame's time. Work that is not urgent may be overdue for so much longer.
 constexpr double kSlackShare = 0.15;
+// A distant holder's receipt is due only just before the last moment for a refusal.
+constexpr Duration kReceiptSlack = std::chrono::milliseconds(10);
 
 int milliseconds_between(Time from, Time to) { return (to - from) / std::chrono::milliseconds(1); }
 
@@ -343,8 +345,8 @@ bool Dispatcher::lacks_receipts(DrawingId id, Time now) const {
   };
   if (drawing.attempts.empty() || drawing.excuse() != Excuse::none) return false;
   const Attempt& first = attempts_[drawing.attempts.front()];
-  return now > first.sent + fleet_.holders()[first.holder].round_trip + 2 * kReceiptWithin &&
-         std::ranges::all_of(drawing.attempts, is_unheard_of);
+  const Duration way = std::max(fleet_.holders()[first.holder].round_trip + kReceiptSlack, kReceiptWithin);
+  return now > first.sent + way + kReceiptWithin && std::ranges::all_of(drawing.attempts, is_unheard_of);
 }
 
 std::vector<TaskFailure> Dispatcher::excuses(DrawingId id, Time now) const {

@@ -21,6 +21,17 @@ TEST_F(KnownIssues, AHopelessSketchThatHasMissedItsRefusalIsRefusedLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_at, kTestStart + 200ms), "refused_at");
 }
 
+TEST_F(KnownIssues, AFrameThatEndsBeforeDistantHoldersSilenceTellsIsRefusedLate) {
+  for (HolderModel& holder : scheduler.fleet().holders()) {
+    holder.unconfirmed_from = holder.last_heard = now;
+    holder.round_trip = 200ms;
+  }
+  request(std::nullopt, 300);
+  run_for(500ms, none_answers);
+  const Time refused_at = delivered.at(0).at;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_at, kTestStart + 200ms), "refused_at");
+}
+
 // Admission counts the lag that has been seen, and not what the frames that it has admitted will add.
 TEST_F(KnownIssues, AnOverloadedGatewayComposesTooLate) {
   request(std::nullopt);

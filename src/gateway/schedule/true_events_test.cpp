@@ -47,6 +47,20 @@ TEST_F(TrueEvents, AFrameThatIsTooShortToTellWhyItHasNoReceiptsIsRefusedInTime) 
   EXPECT_THAT(kinds_for(std::nullopt), testing::ElementsAre(Received::refusal));
 }
 
+TEST_F(TrueEvents, ItIsRefusedForDistantHoldersOnlyIfTheirReceiptsCouldHaveCome) {
+  int seq = 0;
+  for (const Duration trip : {60ms, 80ms, 90ms, 140ms}) {
+    for (HolderModel& holder : scheduler.fleet().holders()) {
+      holder.unconfirmed_from = holder.last_heard = now;
+      holder.round_trip = trip;
+    }
+    request(++seq, 350);
+    run_for(170ms, none_answers);
+    EXPECT_EQ(kinds_for(seq) == std::vector{Received::refusal}, trip < 140ms) << trip / 1ms;
+    run_for(5s, all_draw);
+  }
+}
+
 // The stage holds each timeout against the time that the delivery really takes.
 TEST_F(TrueEvents, NoTimeoutIsEarlyOnALinkThatIsWiderThanMeasured) {
   png_bytes = 200'000;

@@ -27,10 +27,6 @@ constexpr Duration kReviewPausePerTask = std::chrono::microseconds(20),
 // A connection stays in `gateways_` until its work is cancelled, so its address is not used again before that.
 Requester requester_of(const ConnectionPtr& connection) { return reinterpret_cast<uintptr_t>(connection.get()); }
 
-bool is_hurried_sketch(const Task& task) {
-  return task.priority == Priority::urgent && task.time_left < 2 * kTellingSilence;
-}
-
 // The holder's own record, which manifests' events can be held against. A task's time is what the gateway could
 // have expected of an idle holder.
 void log_tasks(const std::string& gateway, const Order& order, const HolderLoad& load) {
