@@ -35,6 +35,7 @@ Samples on a face or at an eye near a plane have no slip across it, since the ke
 Exactly on a plane, both paths use the cell inside the face.
 
 A *checked* block is drawn in floats. Its few rays with a sample within two slips of an edge of the data (`doubts-inl.h`) are then drawn again in doubles.
+A block is also checked if an eighth of the slip would fail the row on contrast. Then the same goes for [samples on a plane beside such contrast](bugs/diagonal-view-of-slats.md).
 Parallel rays that keep their place along an axis need no check across it: where there is no data, the kernel keeps each on its own side of every plane.
 
 ### Accuracy

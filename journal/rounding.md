@@ -21,6 +21,7 @@ changes. On a plane of centres they do meet, for a whole face, so there the whol
 
 **So the rule is not a proof for scattered samples.** What is left is a lone pixel, within a few voxels of the eye or of an axis through it, whose sample lies within
 about 10⁻⁵ voxels of a jump of some thousands to one. No test has found one.
+A tester did find another hole: [diagonal rays](bugs/diagonal-view-of-slats.md) whose samples lie right on planes.
 
 A vector marcher in doubles was considered, and estimated at a sixth of the plain one's cost. That is still 15 times the kernel's, so it would not have spared the rule.
 

@@ -125,6 +125,11 @@ Precision BoxFinder::precision_of(const Paint& paint, const Index3& block, const
     precision = precision_for(paint.brick, own, optics_, paint.sensitivity, off_axes, &steep);
   }
   for (const IndexBox& voxels : steep) spots.push_back({on_stage(paint, voxels)});
+  Rounding on_planes = rounding;
+  on_planes.sample_error = kSlipOnPlanes * kSlipPerSpan * paint.span / (1 << level);
+  if (precision == Precision::floats &&
+      precision_for(paint.brick, own, optics_, paint.sensitivity, on_planes, nullptr) == Precision::doubles)
+    precision = Precision::checked;
   if (!colouring_) return precision;
   const Brick* colours = colour_brick_of(block);
   const IndexBox coloured = colours ? covered_voxels(geometry_, IndexBox::of(block), *colours) : IndexBox{};
@@ -194,11 +199,9 @@ bool BoxFinder::draws_as_one(std::span<const Block> blocks, const IndexBox& box,
     tinted += block.paint != nullptr;
   }
   if (tinted < kLeastTintedShare * blocks.size() || !(widest_beam_pixels(box, paint) >= kLeastBeamPixels)) return false;
-  // Under perspective only a few blocks are checked, and their neighbours need not be.
-  const Precision most = stage_.orthographic ? Precision::checked : Precision::floats;
   return std::ranges::none_of(blocks, [&](const Block& block) {
     const Verdict verdict = verdict_on(paint, block.at);
-    return verdict.precision > most || verdict.has_steep || (!block.paint && verdict.is_tinted);
+    return verdict.precision == Precision::doubles || verdict.has_steep || (!block.paint && verdict.is_tinted);
   });
 }
 

@@ -1,4 +1,5 @@
-// Keeps samples on their side of an edge of the data, or finds the rays in which rounding may have put one across it.
+// Keeps samples on their side of an edge of the data, or finds the rays in which rounding may have put one across such
+// an edge, or up a cliff in the values.
 #if defined(DLVR_RENDER_DOUBTS_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DLVR_RENDER_DOUBTS_INL_H
 #undef DLVR_RENDER_DOUBTS_INL_H
@@ -6,6 +7,7 @@
 #define DLVR_RENDER_DOUBTS_INL_H
 #endif
 
+#include "image/render/block_precision.h"
 #include "image/render/crossing-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -44,10 +46,35 @@ DLVR_PASS void keep_below_planes(const Site& site, int axis, const Packet* packe
   bundle.least_start[axis] = load(least_starts);
 }
 
-// Whether some of the cells within `reach` of a place have data, and others none. No sample lies past the
-// faces among `pins`.
-HWY_NOINLINE inline bool is_at_edge_of_data(const Site& site, const Pins* pins, const Offsets& place,
-                                            const Offsets& reach) {
+// Tells where values differ so much that a sample's slip between them shows.
+class Cliffs {
+ public:
+  Cliffs(const BoxToDraw& box, const Stage& stage, const Optics& optics) : table_(optics.sensitivities) {
+    const double edge = (1 << box.brick->voxels.level) * stage.step_length / std::ranges::min(stage.voxels_per_step);
+    most_change_ = kMostRoundingError / (kSlipOnPlanes * box.slip * edge);
+  }
+
+  bool lie_in(const Grid& grid, const IndexBox& cells) const {
+    IndexBox voxels = cells;
+    for (int& high : voxels.high) ++high;
+    float low = kInfinity, high = -kInfinity;
+    for (int64_t n = 0; n < voxels.count(); ++n) {
+      const auto [x, y, z] = voxels.at(n);
+      const float value = grid.values[x + y * grid.row + z * grid.plane];
+      low = std::min(low, value), high = std::max(high, value);  // Both pass over NaN.
+    }
+    return low < high && table_.over(low, high).change_between(low, high) > most_change_;
+  }
+
+ private:
+  const SensitivityTable& table_;
+  double most_change_;
+};
+
+// Whether several cells are within `reach` of a place, and they hold a cliff, or some have data and others none. No
+// sample lies past the faces among `pins`.
+HWY_NOINLINE inline bool is_in_doubt(const Site& site, const Cliffs& cliffs, const Pins* pins, const Offsets& place,
+                                     const Offsets& reach) {
   IndexBox cells;
   for (int axis = 0; axis < 3; ++axis) {
     const float lowest = std::fmax(pins ? pins->low[axis].cell : NAN, 0.0f);
@@ -65,12 +92,12 @@ HWY_NOINLINE inline bool is_at_edge_of_data(const Site& site, const Pins* pins, 
     const auto lacks_row = [&](int64_t row) { return std::isunordered(first[row], first[row + 1]); };
     without_data += lacks_row(0) || lacks_row(grid.row) || lacks_row(grid.plane) || lacks_row(grid.plane + grid.row);
   }
-  return without_data > 0 && without_data < cells.count();
+  return without_data > 0 ? without_data < cells.count() : cliffs.lie_in(grid, cells);
 }
 
 // Appends their places in the stripe's quads. `first_packet` is that of the route's first beam.
 template <int kPackets>
-DLVR_PASS void list_doubtful_rays(const Sampling sampling, const Site& site, const Offsets reach,
+DLVR_PASS void list_doubtful_rays(const Sampling sampling, const Site& site, const Cliffs& cliffs, const Offsets reach,
                                   Batch<kPackets>& batch, int first_packet, std::vector<int>& pixels) {
   // The rounding rule has already judged the sample at the eye.
   const Floats eye_time = splat(sampling.pins.starts_at_eye ? 0 : -1);
@@ -88,7 +115,7 @@ DLVR_PASS void list_doubtful_rays(const Sampling sampling, const Site& site, con
       alignas(64) float along[3][kLanes];
       unrolled<3>([&](int axis) { store(position.along[axis], along[axis]); });
       for_each_bit(near, [&](int64_t lane) {
-        if (is_at_edge_of_data(site, pins, {along[0][lane], along[1][lane], along[2][lane]}, reach))
+        if (is_in_doubt(site, cliffs, pins, {along[0][lane], along[1][lane], along[2][lane]}, reach))
           pixels.push_back((first_packet + first + packet) * kLanes + lane);
       });
     }

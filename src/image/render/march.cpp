@@ -58,6 +58,7 @@ class BoxPainter {
         box_(box),
         site_(box, stage),
         pins_(box, stage),
+        cliffs_(box, stage, optics),
         reach_of_doubts_(reach_of_doubts(box, stage)),
         gains_(box.optics->depth_per_step),
         leg_steps_(leg_steps_for(*box.optics)),
@@ -148,7 +149,7 @@ class BoxPainter {
     const Sampling sampling{site_.grid, centre_, pins_, scratch_.crossings, stations};
     sample_stations(sampling, batch_);
     if (box_.precision == Precision::checked)
-      list_doubtful_rays(sampling, site_, reach_of_doubts_, batch_, first_packet, scratch_.doubtful);
+      list_doubtful_rays(sampling, site_, cliffs_, reach_of_doubts_, batch_, first_packet, scratch_.doubtful);
     const ReachableOptics& optics = *box_.optics;
     TintedSteps tinted;
     sort_steps(optics, spans_ratios_, stations, batch_, tinted);
@@ -168,6 +169,7 @@ class BoxPainter {
   const BoxToDraw& box_;
   Site site_;
   Pins pins_;
+  Cliffs cliffs_;
   Offsets reach_of_doubts_;
   std::array<bool, 3> runs_along_edges_{};  // By the Grid's axes: whether rays are flat, and may meet no data.
   Gains gains_;

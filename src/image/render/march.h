@@ -15,7 +15,7 @@ class Colouring;
 
 enum class Precision : uint8_t {
   floats,
-  checked,  // Floats, but for the rays whose samples rounding may have put on the wrong side of an edge of the data.
+  checked,  // Floats, but for the rays whose samples rounding may have put across an edge of the data, or up a cliff.
   doubles,
 };
 
