@@ -25,6 +25,12 @@ def test_a_frame_from_remembered_places_blames_no_healthy_holder(start_cluster: 
         link.clear()
         cluster.run("dataset move", "pressure", "--beside", "density")
 
+        def has_left_its_places(block: int) -> bool:
+            answer = cluster.call("GET", f"/v1/datasets/pressure/timesteps/0/blocks/{block}/holders", gateway=CUT)
+            return answer.json() == [] if answer.status == 200 else answer.json()["reason"] == "from_memory"
+
+        wait_for(lambda: any(map(has_left_its_places, range(6**3))), "old copies to go", 180, pause_s=1)
+
         def outcome(request: dict) -> str:
             answer = cluster.call("POST", "/v1/frames", request | {"width": 96}, gateway=CUT)
             if answer.status == 503:
@@ -34,7 +40,7 @@ def test_a_frame_from_remembered_places_blames_no_healthy_holder(start_cluster: 
             assert all(event["kind"] != "failure" for event in manifest["events"])
             return "whole"
 
-        wait_for(lambda: outcome(plain) == "from_memory", "a refusal once the old copies are gone", 180, pause_s=1)
+        wait_for(lambda: outcome(plain) == "from_memory", "a refusal that names the cause")
         # The colours may have moved to the very holders that draw.
         wait_for(lambda: {outcome(coloured)} & {"from_memory", "whole"}, "the same for colours")
         with dlvr.Client([cluster.gateways[CUT].url, cluster.gateways[0].url], cluster.token) as client:
