@@ -100,8 +100,10 @@ def test_a_late_frame_is_reported_and_never_shown(page: Browser) -> None:
 
 
 def test_a_refusal_is_told_in_plain_words_and_offers_a_limit(browser: Browser, start_cluster: StartCluster) -> None:
-    # Some of each picture must come from another group, and no answer from there can be in time.
+    # No answer from another group can be in time. The gateway's neighbour might have a copy of every block.
     cluster = with_nova(start_cluster("--rtt-ms", 300, "--set", "region_copies=0,0,0", holders=6, groups=6))
+    cluster.holders[0].kill()
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_ready"] == 5, "only distant holders")
     browser.sign_in(link(cluster, limit_ms=100), cluster.token)
     browser.wait_for_state("refused")
     assert "too busy to draw even a coarse picture in 0.1 s" in browser["problem"].text
