@@ -11,7 +11,7 @@ from test_forgetful_catalog import only_these_run, restore
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise
 
-LIFETIME_S = 20
+LIFETIME_S = 60
 
 
 def end_at(certificate: Path, end: float, cluster: Cluster, folder: Path) -> None:
