@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -46,8 +48,9 @@ def growth_below(most_mb, holders):
     assert max(peak_mb(holder) - start for holder, start in zip(holders, before, strict=True)) < most_mb
 
 
-def brings_bulk(connection):
-    return len(connection.recv(1 << 14)) > 10_000
+def brings_bulk(connection, received):
+    received += connection.recv(1 << 14)
+    return len(received) > 100_000
 
 
 @pytest.fixture(scope="module")
@@ -108,7 +111,7 @@ def test_callers_that_stall_neither_fill_a_holder_nor_keep_others_out(cluster):
         for _ in range(3):
             connection = stalled.enter_context(connect(holder, gateway))
             connection.sendall(struct.pack("<I", len(packet + read)) + packet + read)
-            wait_for(partial(brings_bulk, connection), "its answer to begin", pause_s=0)
+            wait_for(partial(brings_bulk, connection, bytearray()), "its answer to begin", pause_s=0)
 
 
 def test_a_derivation_takes_whole_blocks_of_256_from_other_holders(start_cluster):
@@ -131,3 +134,21 @@ def test_fetched_slabs_give_the_same_bits_while_peers_fail(start_cluster):
         picture = client.project("a", (1, 2, 3), kind="mean", weight="b")
         answers.append([found.count, found.mean, found.std, picture.values.tobytes()])
     assert answers[0] == answers[1]
+
+
+def test_a_reduction_does_not_wait_for_a_derivations_fetches(start_cluster):
+    cluster = start_cluster(*NO_REGIONS, "--set", "holder.drawing_mb=8")
+    arrays = {name: np.random.default_rng(seed).random((128,) * 3, "f4") for seed, name in enumerate("ab")}
+    load_apart(cluster, arrays, 128)
+    cluster.down()
+    cluster.up("--link-mbit", 6)  # Each fetch takes over 11 s.
+    client, longest_s = dlvr.Client(cluster.gateways[0].url, cluster.run("token create", "ada").stdout.strip()), 0
+    with ThreadPoolExecutor() as pool:
+        deriving = pool.submit(dlvr.Client.local(cluster.dir).derive, "total", "a + b")
+        wait_for(lambda: cluster.call("GET", "/v1/datasets/total").status == 200, "its first pass, a reduction, to end")
+        while not deriving.done():
+            began = time.monotonic()
+            assert client.statistics("a").count == 128**3
+            longest_s = max(longest_s, time.monotonic() - began)
+            time.sleep(0.5)
+    assert deriving.result()["ready"] == [0] and longest_s < 10

@@ -170,9 +170,12 @@ class Derivation {
 
 }  // namespace
 
-DeriveService::DeriveService(Node& node, Store& store, MemoryLimiter& computing, Pace pace,
-                             std::function<double()> cores)
-    : node_(node), store_(store), computing_(computing), pace_(std::move(pace)), cores_(std::move(cores)) {
+DeriveService::DeriveService(Node& node, Store& store, Pace pace, std::function<double()> cores)
+    : node_(node),
+      store_(store),
+      computing_(working_bytes(node.config())),
+      pace_(std::move(pace)),
+      cores_(std::move(cores)) {
   node.router().serve<wire::DeriveBlocks, wire::Derived>(Role::gateway, std::bind_front(&DeriveService::derive, this));
   node.router().on<wire::StopDeriving>(
       Role::gateway, [this](const Incoming<wire::StopDeriving>& in) { calls_.stop(in.from, in.message.id()); });
@@ -194,7 +197,7 @@ Async<Parcel<wire::Derived>> DeriveService::derive(Incoming<wire::DeriveBlocks> 
     const std::shared_ptr<void> turn = co_await turns_.take(derivation.memory_bytes(), at_once);
     const std::shared_ptr<void> room = co_await computing_.take(derivation.memory_bytes());
     const size_t unreadable_before = unreadable.size();
-    for (const LevelBox& stage : derivation.stages(WorkingMemory(node_.config()).computing)) {
+    for (const LevelBox& stage : derivation.stages(working_bytes(node_.config()))) {
       co_await derivation.fetch(node_.endpoint(), stage, *stop);
       const auto work_out = [&] { derivation.work_out(stage, pace); };
       co_await run_on(*threads_, work_out);

@@ -34,11 +34,10 @@ Pace below_drawing(bool yields, Pace pace) {
 
 }  // namespace
 
-ReduceService::ReduceService(Node& node, Store& store, MemoryLimiter& computing, Pace pace,
-                             std::function<double()> cores)
+ReduceService::ReduceService(Node& node, Store& store, Pace pace, std::function<double()> cores)
     : node_(node),
       store_(store),
-      computing_(computing),
+      computing_(working_bytes(node.config())),
       pace_(below_drawing(node.config().holder.yields, std::move(pace))),
       cores_(std::move(cores)) {
   Router& router = node.router();
@@ -60,8 +59,8 @@ ReduceService::ReduceService(Node& node, Store& store, MemoryLimiter& computing,
 Async<Parcel<wire::Reduced>> ReduceService::reduce(Incoming<wire::ReduceBlocks> call) {
   const Time deadline = Clock::now() + std::chrono::milliseconds(call.message.time_ms());
   const Name name{call.from.get(), call.message.id()};
-  const auto batch = std::make_shared<LocalBatch>(std::move(call.message), store_, buffers_, pace_,
-                                                  WorkingMemory(node_.config()).computing);
+  const auto batch =
+      std::make_shared<LocalBatch>(std::move(call.message), store_, buffers_, pace_, working_bytes(node_.config()));
   drop(name);
   entries_[name] = {call.from, batch};
   if (!threads_) threads_.emplace(std::min(usable_cores(), kMostThreads));

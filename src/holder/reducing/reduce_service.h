@@ -15,7 +15,7 @@ namespace dlvr {
 class ReduceService {
  public:
   // `pace` lets frames go first. `cores` says how many the holder gets.
-  ReduceService(Node& node, Store& store, MemoryLimiter& computing, Pace pace, std::function<double()> cores);
+  ReduceService(Node& node, Store& store, Pace pace, std::function<double()> cores);
 
  private:
   struct Entry {
@@ -40,7 +40,7 @@ class ReduceService {
 
   Node& node_;
   Store& store_;
-  MemoryLimiter& computing_;
+  MemoryLimiter computing_;
   const Pace pace_;
   const std::function<double()> cores_;
   std::map<Name, Entry> entries_;

@@ -34,16 +34,10 @@ class MemoryLimiter {
   Signal changed_;
 };
 
-// All other work together gets as much as drawing. Each kind has its own part, since two holders whose copies and
-// answers shared one would wait for each other.
-struct WorkingMemory {
-  explicit WorkingMemory(const NodeConfig& config) {
-    if (config.holder.drawing_mb <= 0) return;
-    computing = (static_cast<size_t>(config.holder.drawing_mb) << 20) / 2;
-    copying = answering = computing / 2;
-  }
-
-  size_t computing = SIZE_MAX, copying = SIZE_MAX, answering = SIZE_MAX;  // Bytes.
-};
+// What reductions, derivations, copies and answers each get: together, as much as drawing. With one account, a
+// reduction would wait for a derivation's fetches, and two holders' copies and answers for each other.
+inline size_t working_bytes(const NodeConfig& config) {
+  return config.holder.drawing_mb > 0 ? (static_cast<size_t>(config.holder.drawing_mb) << 20) / 4 : SIZE_MAX;
+}
 
 }  // namespace dlvr

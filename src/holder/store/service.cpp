@@ -53,7 +53,7 @@ class StorageService::Parts {
         heartbeat_(node.endpoint()),
         cutter_(store, pace),
         workers_(store, heartbeat_.counting(std::move(pace))),
-        copier_(node.endpoint(), workers_, memory_.copying),
+        copier_(node.endpoint(), workers_, working_bytes(node_.config())),
         evidence_(node, workers_),
         lost_tokens_(node, workers_, writers_, evidence_.folder()),
         watch_(node, store, std::move(start_again)) {
@@ -226,8 +226,7 @@ class StorageService::Parts {
 
   Node& node_;
   Store& store_;
-  const WorkingMemory memory_{node_.config()};
-  AnswerRoom answers_{memory_.answering};
+  AnswerRoom answers_{working_bytes(node_.config())};
   GrantChecker grants_;
   WriterLists writers_;
   LoaderHeartbeat heartbeat_;

@@ -30,14 +30,13 @@ void keep_freed_memory() {
                std::filesystem::path(config_file).replace_extension(".mounts")});
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
-  MemoryLimiter computing(WorkingMemory(node.config()).computing);
-  DeriveService deriving(node, store, computing, [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
+  DeriveService deriving(node, store, [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
   const auto after_all_frames = [&] {
     drawing.shared_cores().give_way();
     drawing.give_way();
   };
   TileServer tiles(node, store, storage, [&] { drawing.give_way(); });
-  ReduceService reducing(node, store, computing, after_all_frames, [&] { return drawing.cores(); });
+  ReduceService reducing(node, store, after_all_frames, [&] { return drawing.cores(); });
   Joiner joiner(
       node, storage.folder_note(), [&] { return drawing.load().usual_speed; },
       std::filesystem::path(config_file).replace_extension(".gateways"));
