@@ -128,3 +128,6 @@ That complaint names the running gateway as one "that cannot be reached", since 
 
 Most fault tests now share frames, as the product does. `afresh` changes the background by 10⁻¹², so the picture and the work stay the same, but no recent frame can stand in.
 `Noise.draws_whole` asks for both the usual view and a fresh one. `no_sharing` remains where a test repeats a view to make load or to time a link, and in `test_checking.py`, `test_slow_catalog.py` and `test_failover_at_peak.py`.
+
+The test of the viewer's refusal once got a whole frame in 0.118 s, though all groups but the gateway's were 300 ms away. It had assumed that the one near holder never has a copy of every block, and now stops that holder.
+Starving the browser, the first guess, did not make it fail. Its screenshot showed the frame.
