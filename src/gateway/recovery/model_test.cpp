@@ -2,6 +2,7 @@
 // the messages and the transactions, is modelled: each step happens at once, and no gateway remembers anything.
 // journal/generations.md says which histories are left out.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -22,6 +23,7 @@ constexpr int kSteps = 40, kSeeds = 20000, kMostHolders = 10, kBlocks = 3;
 
 enum class OldRule {
   none,
+  none_and_no_excuse,  // For the known issue of holders that few older ones knew.
   deletion_covers_everything,
   deletion_covers_earlier_clock_times,
   write_off_lasts_for_ever,
@@ -196,6 +198,7 @@ class History {
     const auto has_left = [this](HolderId home) { return drained_.contains(home); };
     require(accepts_loss_ || !std::ranges::all_of(homes, has_left), "a block was saved on drained holders alone");
     confirmed_[block] = step_;
+    first_homes_[block] = homes;
     uploads_.push_back(block);
     deleted_.erase(id);
   }
@@ -417,6 +420,13 @@ class History {
 
   bool overlooks_barely_known() const { return !std::ranges::includes(catalog_.members, barely_known_); }
 
+  bool is_overlooked(const Block& block) const {
+    const auto is_forgotten = [this](HolderId id) {
+      return barely_known_.contains(id) && !catalog_.members.contains(id);
+    };
+    return rule_ != OldRule::none_and_no_excuse && std::ranges::any_of(first_homes_.at(block), is_forgotten);
+  }
+
   void tell(HolderId id) {
     ModelHolder& holder = holders_[id];
     holder.known.insert(catalog_.members.begin(), catalog_.members.end());
@@ -450,7 +460,7 @@ class History {
   void check_denials() {
     for (const auto& [block, content] : confirmed_) {
       const bool is_denied = !directory_.recovering && !catalog_.blocks.contains(block);
-      require(accepts_loss_ || overlooks_barely_known() || !is_denied, "a saved block was denied");
+      require(accepts_loss_ || !is_denied || is_overlooked(block), "a saved block was denied");
     }
   }
 
@@ -474,6 +484,7 @@ class History {
 
   // What users and the operator were told.
   std::map<Block, Fingerprint> confirmed_;
+  std::map<Block, std::vector<HolderId>> first_homes_;
   std::vector<Block> uploads_;
   std::map<DatasetId, uint64_t> deleted_at_;  // The last step that asked for it.
   std::set<DatasetId> deleted_;
@@ -493,6 +504,14 @@ std::string first_broken_promise(OldRule rule, int seeds = kSeeds) {
 }
 
 TEST(RecoveryModel, BreaksNoPromise) { EXPECT_EQ(first_broken_promise(OldRule::none, kSeeds / 4), ""); }
+
+TEST(RecoveryModel, KnownIssueABlockOnHoldersThatFewKnewIsDenied) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_broken_promise(OldRule::none_and_no_excuse), ""), "a saved block was denied");
+}
+
+TEST(RecoveryModel, KnownIssueATokenWhoseOnlyNoteIsWipedWorksAgain) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(History(77259, OldRule::none).run(), ""), "a revoked token works");
+}
 
 TEST(RecoveryModel, FindsTheBugsOfOldRulesForDeletions) {
   for (const OldRule rule : {OldRule::deletion_covers_everything, OldRule::deletion_covers_earlier_clock_times})
