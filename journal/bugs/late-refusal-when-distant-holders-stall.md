@@ -20,3 +20,5 @@ That is still longer than the gap between heartbeats, so a holder whose orders a
 **Cost.** A short frame whose sketch is overdue is refused if all receipts for a piece, from about 80 ms away, are 10 ms late.
 
 **Tests.** `TrueEvents.ItIsRefusedForDistantHoldersOnlyIfTheirReceiptsCouldHaveCome`, `OrderReceipts.SilenceTellsSoonerOnlyWhileAHurriedOrdersReceiptIsLongOverdue`, and for what is left `KnownIssues.AFrameThatEndsBeforeDistantHoldersSilenceTellsIsRefusedLate`
+
+A model testing this fix saw late refusals at limits of up to 380 ms, with holders 160 ms away. Limits of 400 ms and more held.
