@@ -26,4 +26,5 @@ Two or three clusters ran side by side on eight cores, on a machine whose load v
 
 **Still open.** A burst of messages or of other gateways' sketches, after the last moment for a refusal, still makes holes.
 
-**Tests.** `WholeSketch.OneThatIsALittleLateTakesSomeOfTheMarginForTheWayOut`, `WholeSketch.OneWithEveryRayThatHasTakenOverHalfOfItsLimitIsRefusedOnlyIfItIsBehind`, `Sharers.ASketchThatComesInItsOvertimeServesAll`. `test_every_client_has_a_picture_in_time` passed 28 of 28 runs with holders slowed 60 times, and is no longer an expected failure.
+**Tests.** `WholeSketch.OneThatIsALittleLateTakesSomeOfTheMarginForTheWayOut`, `WholeSketch.OneWithEveryRayThatHasTakenOverHalfOfItsLimitIsRefusedOnlyIfItIsBehind`, `Sharers.ASketchThatComesInItsOvertimeServesAll`. With holders slowed sixty times, `test_every_client_has_a_picture_in_time` passed 28 of 28 runs, which was wrongly taken for a cure.
+In a later run a frame of 4 s was refused, with 14.4 s suggested. Why is not known, so that case stays an expected failure.
