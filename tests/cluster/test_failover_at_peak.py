@@ -17,7 +17,7 @@ from promises import check_time
 from recording import Record
 
 LIMIT_MS = 4000
-# Not strict, since it shows in about one run of thirty.
+# Not strict, since it shows only in some runs: up to half, beside other clusters.
 SWAMPED = pytest.mark.xfail(
     strict=False,
     raises=(dlvr.Refused, dlvr.MissingBlocksWarning, AssertionError),
