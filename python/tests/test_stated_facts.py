@@ -1,5 +1,8 @@
 """What a file states of its place, time and values is used, or the load is refused."""
 
+import bz2
+import gzip
+import subprocess
 from pathlib import Path
 
 import h5py
@@ -296,6 +299,31 @@ for stated in space, {"axis maxs": [-10, -8, -6], "units": ["km"] * 3}:
 def test_nrrd_as_text_of_a_fixed_layout_needs_no_last_newline(tmp_path):
     Path("volume").write_text("NRRD0004\ntype: float\ndimension: 3\nsizes: 2 1 1\nencoding: ascii\n\n1.50 2.25")
     assert read_with_newer_libraries(tmp_path, "")["values"].tolist() == [[[1.5, 2.25]]]
+
+
+def write_nrrd_after_other_bytes(encoding, skip, is_attached, kept=slice(None)):
+    plain = np.random.default_rng(1).bytes(352) + RAMP.astype("<f4").tobytes()
+    packed = b"a line\n" + (gzip.compress(plain, 0) if encoding == "gzip" else bz2.compress(plain))[kept]
+    header = f"NRRD0004\ntype: float\ndimension: 3\nsizes: 3 4 5\nendian: little\nencoding: {encoding}\n"
+    header += f"line skip: 1\nbyte skip: {skip}\n"
+    Path("packed").write_bytes(packed)
+    Path("volume").write_bytes(header.encode() + (b"\n" + packed if is_attached else b"data file: packed\n"))
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize("form", [("gzip", 352, False), ("bzip2", 352, True), ("gzip", -1, True)])
+def test_nrrd_skips_bytes_of_what_it_has_decompressed(tmp_path, form):
+    write_nrrd_after_other_bytes(*form)
+    np.testing.assert_array_equal(read_with_newer_libraries(tmp_path, "")["values"], RAMP)
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize(("skip", "kept"), [(-1, slice(-16)), (352, slice(-16)), (348, slice(None))])
+def test_compressed_nrrd_of_another_length_is_refused(tmp_path, skip, kept):
+    write_nrrd_after_other_bytes("gzip", skip, False, kept)
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        read_with_newer_libraries(tmp_path, "", subprocess.PIPE)
+    assert b"BadVolume" in failure.value.stderr.splitlines()[-1]
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import gzip
+import io
 from pathlib import Path
 from typing import Any
 
@@ -64,11 +66,33 @@ def _require_ended_text(path: Path) -> None:
             )
 
 
-def read_nrrd(path: Path) -> dict[str, Described]:
+def _read(path: Path) -> tuple[Any, dict[str, Any], Path]:
+    """The values, the header and the values' file. pynrrd would skip bytes both before and after it decompresses."""
+    import bz2  # Some builds of Python lack it.
+
     import nrrd
 
-    array, header = nrrd.read(str(path), index_order="C")
-    values_path = path.parent / header.get("data file", header.get("datafile", path.name))
+    with path.open("rb") as file:
+        header = nrrd.read_header(file)
+        values_path = path.parent / header.get("data file", header.get("datafile", path.name))
+        skip = header.get("byteskip", header.get("byte skip", 0))
+        if header.get("encoding") not in ("gzip", "gz", "bzip2", "bz2") or skip == 0 or skip < -1:
+            return nrrd.read_data(header, file, str(path), index_order="C"), header, values_path
+        start = file.tell() if values_path == path else 0
+    with values_path.open("rb") as file:
+        file.seek(start)
+        for _ in range(header.get("lineskip", header.get("line skip", 0))):
+            file.readline()
+        plain = io.BytesIO((gzip if header["encoding"].startswith("gz") else bz2).decompress(file.read()))
+    layout = {key: header[key] for key in ("type", "endian", "dimension", "sizes") if key in header}
+    array = nrrd.read_data(layout | {"encoding": "raw", "byte skip": skip}, plain, index_order="C")
+    if plain.read(1):
+        raise BadVolume("it has more values than its header says. Check its `sizes`, `type` and `byte skip`.")
+    return array, header, values_path
+
+
+def read_nrrd(path: Path) -> dict[str, Described]:
+    array, header, values_path = _read(path)
     if header["encoding"].lower() in ("ascii", "text", "txt"):
         _require_ended_text(values_path)
     others = set(header.get("kinds", [])) - {"domain", "space", "time", "stub", "scalar", "list", "???", "none"}
