@@ -134,7 +134,10 @@ Json changed_points(const JsonField& transfer, const JsonField& changes, const Q
 }  // namespace
 
 Json changed_camera(const JsonField& camera, const JsonField& changes, const Box& volume, double aspect) {
-  if (!is_in_full(camera) && !is_in_full(changes)) return merged(camera.json(), changes);
+  if (!is_in_full(camera) && !is_in_full(changes)) {
+    const Json orbit = merged(camera.json(), changes);  // Nulls may have emptied it.
+    return to_json(read_orbit(JsonField(orbit, "camera"), volume));
+  }
   if (!is_in_full(camera)) {
     const Json in_full = to_json(to_camera(read_orbit(camera, volume), volume, aspect));
     return is_orbit(changes) ? changes.json() : changed_camera(JsonField(in_full, "camera"), changes, volume, aspect);

@@ -32,8 +32,11 @@ double fitting_distance(const Box& volume, double aspect, double fov_deg) {
 }  // namespace
 
 bool is_orbit(const JsonField& camera) {
-  return std::ranges::any_of(std::array{"azimuth_deg", "elevation_deg", "zoom", "focus", "lens"},
-                             [&](const char* key) { return camera.find(key).has_value(); });
+  const bool is_all_null = std::ranges::all_of(camera.json(), &Json::is_null);
+  const auto shows_it = [&](const char* key) {
+    return camera.find(key) || (is_all_null && camera.json().contains(key));
+  };
+  return std::ranges::any_of(std::array{"azimuth_deg", "elevation_deg", "zoom", "focus", "lens"}, shows_it);
 }
 
 Orbit read_orbit(const JsonField& camera, const Box& volume) {

@@ -43,6 +43,13 @@ TEST(Shorthand, TheScaleSuitsTheValues) {
   EXPECT_EQ(velocity["range"][0], -velocity["range"][1].get<double>());
 }
 
+TEST(Shorthand, ANullSettingOfAnOrbitIsTheUsualOne) {
+  for (const char* request : {R"({"camera": {"zoom": null}})", R"({"camera": {"focus": null, "lens": null}})",
+                              R"({"camera": {"zoom": 2}, "changes": {"camera": {"zoom": null}}})"}) {
+    EXPECT_EQ(expanded(request).shorthand, expanded("{}").shorthand) << request;
+  }
+}
+
 TEST(Shorthand, AStatedRangeAcrossZeroStaysAsItIs) {
   const Transfer transfer = expanded(R"({"transfer": {"range": [-1, 5]}})").request.view.transfer;
   EXPECT_EQ(transfer.points.front().value, -1);
