@@ -14,6 +14,8 @@
 
 **What was rejected.** Any division at all: among the uneven ones, some fits almost any face, so every flat floor would be refused. Runs of several shares count only if a share has eight cells, and uneven ones only with three faces.
 
-**Cost.** Up to 4,096 rows of an array are read once more, and a chunked timestep of up to 512 MiB is decoded once more, in memory. Larger chunked ones are judged by their absent chunks alone. A sharp step or a row of cubes that lies on such a division needs `--sparse`.
+**Cost.** Up to 4,096 rows of an array are read once more, and a chunked timestep of up to 512 MiB is decoded once more, in memory. A sharp step or a row of cubes that lies on such a division needs `--sparse`.
 
-**Test.** `test_absent_writers.py`, and `test_both_commands_tell_several_absent_ranks_from_a_background`.
+**Large chunked timesteps.** At first those over 512 MiB were judged by their absent chunks alone, since each of the 4,096 rows would decode its chunks again. Now the rows are gathered tile by tile. A sound timestep is decoded about once more, and one with a box of zeros a few times.
+
+**Test.** `test_absent_writers.py`, where each case with no fix is an expected failure, and `test_both_commands_tell_several_absent_ranks_from_a_background`.

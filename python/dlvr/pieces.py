@@ -25,6 +25,14 @@ def boxes(shape: Sequence[int], sides: Sequence[int]) -> Iterator[Box]:
     return itertools.product(*cuts)
 
 
+def chunks_meeting(box: Sequence[slice], sides: Sequence[int]) -> Iterator[tuple[tuple[int, ...], Box]]:
+    """Each one's index, and the part of the box that it holds."""
+    along = list(zip(box, sides, strict=True))
+    for index in itertools.product(*(range(cut.start // side, -(-cut.stop // side)) for cut, side in along)):
+        cuts = zip(index, along, strict=True)
+        yield index, tuple(slice(max(n * side, cut.start), min(n * side + side, cut.stop)) for n, (cut, side) in cuts)
+
+
 def most_piece_bytes(block: int) -> int:
     return 4 * math.prod(max(side, block) + 2 * _MARGIN for side in _PIECE_SHAPE)
 

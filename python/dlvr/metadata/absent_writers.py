@@ -6,13 +6,12 @@
 from __future__ import annotations
 
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
 
-Run = tuple[int, int]  # Its start and its stop.
-Reader = Callable[[Sequence[Run]], Any]  # Gives a box's values, with the slowest axis first.
+from .box_reader import BoxReader, Run
 
 _LEAST_RUN = 2  # A single zero is chance.
 _FEW_WRITERS, _MOST_WRITERS = 16, 64  # Along an axis.
@@ -36,9 +35,9 @@ def _with(box: Sequence[Run], axis: int, run: Run) -> list[Run]:
     return [*box[:axis], run, *box[axis + 1 :]]
 
 
-def _is_empty(read: Reader, box: Sequence[Run]) -> bool:
-    planes = (_with(box, 0, (at, at + 1)) for at in range(*box[0]))
-    return not any(read(part).any() for part in itertools.chain([[(start, start + 1) for start, _ in box]], planes))
+def _is_empty(read: BoxReader, box: Sequence[Run]) -> bool:
+    corner = read([(start, start + 1) for start, _ in box])
+    return not (corner.any() or any(part.any() for part in read.in_parts(box)))
 
 
 def _probed(size: int) -> set[int]:
@@ -80,27 +79,28 @@ def _are_shares(runs: Sequence[set[Run]], shape: Sequence[int]) -> bool:
     return all(counts) and not is_obstacle
 
 
-def _is_cut_out(read: Reader, shape: Sequence[int], box: Sequence[Run]) -> bool:
+def _is_cut_out(read: BoxReader, shape: Sequence[int], box: Sequence[Run]) -> bool:
     """Whether it is empty, and at least half of its faces that meet the field are sharp."""
     are_sharp = []
     for axis, (start, stop) in enumerate(box):
         for edge, inside in (start - 1, max(start - 3, 0)), (stop, min(stop + 2, shape[axis] - 1)):
             if 0 <= edge < shape[axis]:
-                faces = (read(_with(box, axis, (at, at + 1))).astype(float) for at in (edge, inside))
-                near, far = (np.nansum(np.abs(face)) for face in faces)
+                faces = read.each([_with(box, axis, (at, at + 1)) for at in (edge, inside)])
+                near, far = (np.nansum(np.abs(face.astype(float))) for face in faces)
                 are_sharp += [bool(2 * near >= far)] if near else []
     return 0 < len(are_sharp) <= 2 * sum(are_sharp) and _is_empty(read, box)
 
 
-def _probe_rows(read: Reader, shape: Sequence[int]) -> tuple[set[Run], list[tuple[int, int, int]]]:
+def _probe_rows(read: BoxReader, shape: Sequence[int]) -> tuple[set[Run], list[tuple[int, int, int]]]:
     """Their runs of zeros, and a cell in each. None in a field that does not vary from cell to cell."""
     middle = read(_with([(n // 2, n // 2 + 1) for n in shape], 0, (0, shape[0])))
     planes = _probed(shape[0]) | {start for start, _ in _runs_of_zeros(middle)[:_FEW_WRITERS]}
     runs: set[Run] = set()
     zeros: list[tuple[int, int, int]] = []
     above, others, varying = None, 0, 0
-    for z, y in itertools.product(sorted(planes), sorted(_probed(shape[1]))):
-        row = np.ravel(read([(z, z + 1), (y, y + 1), (0, shape[2])]))
+    places = list(itertools.product(sorted(planes), sorted(_probed(shape[1]))))
+    rows = read.each([[(z, z + 1), (y, y + 1), (0, shape[2])] for z, y in places])
+    for (z, y), row in zip(places, map(np.ravel, rows), strict=True):
         for start, stop in [] if row.all() else _runs_of_zeros(row):
             runs.add((start, stop))
             zeros.append((z, y, start + len(zeros) % (stop - start)))
@@ -113,7 +113,7 @@ def _probe_rows(read: Reader, shape: Sequence[int]) -> tuple[set[Run], list[tupl
     return (runs, zeros) if varying > _LEAST_SHARE_VARYING * others else (set(), [])
 
 
-def lacks_shares(read: Reader, shape: Sequence[int]) -> bool:
+def lacks_shares(read: BoxReader, shape: Sequence[int]) -> bool:
     """Padding at both ends of an axis is no share, nor is a margin into which the field fades."""
     in_rows, zeros = _probe_rows(read, shape)
     if not zeros or not _shares_in_longest(in_rows, shape[2], may_be_uneven=True):
@@ -124,8 +124,10 @@ def lacks_shares(read: Reader, shape: Sequence[int]) -> bool:
         if all(_is_empty(read, _with(whole, axis, end)) for end in ((0, width), (size - width, size))):
             return False
     runs, traced = [set(), set(), in_rows], []
-    for cell in zeros[:: len(zeros) // _MOST_TRACED | 1]:
-        lines = [_runs_of_zeros(read(_with([(at, at + 1) for at in cell], axis, whole[axis]))) for axis in (0, 1)]
+    cells = zeros[:: len(zeros) // _MOST_TRACED | 1]
+    through = read.each([_with([(at, at + 1) for at in cell], axis, whole[axis]) for cell in cells for axis in (0, 1)])
+    for cell in cells:
+        lines = [_runs_of_zeros(line) for line in itertools.islice(through, 2)]
         if all(any(start <= at < stop for start, stop in line) for line, at in zip(lines, cell, strict=False)):
             traced.append(cell)
             runs[0].update(lines[0])

@@ -15,9 +15,10 @@ import numpy as np
 
 from ..encoding import Encoding, netcdf_default_fill
 from ..errors import BadVolume
+from ..pieces import chunks_meeting
 from .described import as_slices
 from .surroundings import Group, is_bare_dimension
-from .unwritten import breaks_off, chunks_meeting, has_empty_part, has_unwritten_hole, has_unwritten_zeros
+from .unwritten import breaks_off, has_empty_part, has_unwritten_hole, has_unwritten_zeros
 from .variable import Variable
 
 # Objects or attributes at a file's root that show it to be FLASH's, Athena++'s, Parthenon's, GAMER's, Chombo's or GDF.
@@ -107,7 +108,7 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
         return bool(_mapped_count(array) < array.size)
     if _lacks_chunk(array, box) if array.chunks else not array.external and _has_hole(array, box):
         return True
-    if has_unwritten_zeros(array, key, is_data, is_chunked=bool(array.chunks)):  # Writers may fill it themselves.
+    if has_unwritten_zeros(array, key, is_data, array.chunks):  # Writers may fill it themselves.
         return True
     if not is_data(fill):  # NetCDF's fill is also what its writers mask values with.
         return bool(np.isnan(fill)) and "_FillValue" not in array.attrs and breaks_off(array, box, fill)

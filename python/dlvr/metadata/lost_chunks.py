@@ -17,9 +17,10 @@ from typing import Any
 import numpy as np
 
 from ..errors import BadVolume
+from ..pieces import chunks_meeting
 from .described import LazyArray, as_slices, computed
 from .source_files import stores_behind
-from .unwritten import chunks_meeting, holds_only, is_fill, pieces_in
+from .unwritten import holds_only, is_fill, pieces_in
 from .zarr_store import require_no_unset_memory
 
 _MOST_SUSPECTS = 4

@@ -39,7 +39,8 @@ def netcdf_variable(array: Any) -> Variable:
 
     def is_unwritten(key: Any, is_data: Callable[[Any], bool]) -> bool:
         """Writers may switch the filling off."""
-        if has_unwritten_zeros(variable.array, key, is_data, is_chunked=isinstance(array.chunking(), list)):
+        chunks = array.chunking()
+        if has_unwritten_zeros(variable.array, key, is_data, chunks if isinstance(chunks, list) else None):
             return True
         if root.disk_format != "HDF5":
             return has_hole(path, list(array.group().variables).index(array.name), array, as_slices(key))
@@ -108,8 +109,10 @@ def xarray_variable(array: Any) -> Variable:
 
 
 def _has_unwritten_zeros(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
-    is_chunked = bool(array.chunks or (array.encoding.get("chunksizes") and not array._in_memory))
-    return has_unwritten_zeros(computed(getattr(array, "variable", array)), key, is_data, is_chunked=is_chunked)
+    chunks = [max(sides) for sides in array.chunks or ()]
+    if not chunks and (stored := array.encoding.get("chunksizes")) and not array._in_memory:
+        chunks = [*[1] * array.ndim, *stored][-array.ndim :]  # A guess, if indexing has changed its axes.
+    return has_unwritten_zeros(computed(getattr(array, "variable", array)), key, is_data, chunks)
 
 
 def _any_finds(finders: list[Any], *arguments: Any) -> bool:

@@ -14,8 +14,9 @@ from typing import Any
 
 import numpy as np
 
-from ..pieces import Box, boxes
-from .absent_writers import Run, lacks_shares
+from ..pieces import Box, boxes, chunks_meeting
+from .absent_writers import lacks_shares
+from .box_reader import BoxReader, Run
 from .described import Sliceable, as_slices
 
 _TILES_A_SIDE, _LEAST_TILE = 8, 4
@@ -57,14 +58,6 @@ def _long_axes(box: Sequence[slice]) -> list[int]:
     return [axis for axis, cut in enumerate(box) if cut.stop - cut.start > 1]
 
 
-def chunks_meeting(box: Sequence[slice], sides: Sequence[int]) -> Iterator[tuple[tuple[int, ...], Box]]:
-    """Each one's index, and the part of the box that it holds."""
-    along = list(zip(box, sides, strict=True))
-    for index in itertools.product(*(range(cut.start // side, -(-cut.stop // side)) for cut, side in along)):
-        cuts = zip(index, along, strict=True)
-        yield index, tuple(slice(max(n * side, cut.start), min(n * side + side, cut.stop)) for n, (cut, side) in cuts)
-
-
 def _tiles(cut: slice) -> list[slice]:
     size = cut.stop - cut.start
     count = max(min(size // _LEAST_TILE, _TILES_A_SIDE), 1)
@@ -99,7 +92,7 @@ def breaks_off(array: Sliceable, box: Sequence[slice], fill: Any) -> bool:
     return bool(np.all(last != fill) and last.min() < last.max())
 
 
-def _lacks_shares(array: Sliceable, box: Sequence[slice]) -> bool:
+def _lacks_shares(array: Sliceable, box: Sequence[slice], chunks: Sequence[int] | None) -> bool:
     def read(runs: Sequence[Run]) -> Any:
         part = list(box)
         for axis, (start, stop) in zip(axes, runs, strict=True):
@@ -107,26 +100,27 @@ def _lacks_shares(array: Sliceable, box: Sequence[slice]) -> bool:
         return np.asarray(array[tuple(part)])
 
     axes = _long_axes(box)
-    return len(axes) == 3 and lacks_shares(read, [box[axis].stop - box[axis].start for axis in axes])
+    shape = [box[axis].stop - box[axis].start for axis in axes]
+    sides = [min(chunks[axis], size) for axis, size in zip(axes, shape, strict=True)] if chunks else []
+    return len(axes) == 3 and lacks_shares(BoxReader(read, shape, sides), shape)
 
 
 def has_unwritten_zeros(
-    array: Sliceable, key: Any, is_data: Callable[[Any], bool], *, is_chunked: bool = False
+    array: Sliceable, key: Any, is_data: Callable[[Any], bool], chunks: Sequence[int] | None = None
 ) -> bool:
     """With its array, a FinderOfUnwritten for a format whose writers may size the file first.
 
-    Probing a chunked array would decode it many times over. If it is too large to hold, its absent chunks must tell.
+    Probing a chunked array may decode it several times over, so a small one is held in memory meanwhile.
     """
     box = as_slices(key)
     if not is_data(0):
         return False
     if breaks_off(array, box, 0):
         return True
-    if not is_chunked:
-        return _lacks_shares(array, box)
     shape = [cut.stop - cut.start for cut in box]
-    can_be_held = math.prod(shape) * np.dtype(array.dtype).itemsize <= _MOST_BYTES_HELD
-    return can_be_held and _lacks_shares(np.asarray(array[tuple(box)]), [slice(0, n) for n in shape])
+    if chunks and math.prod(shape) * np.dtype(array.dtype).itemsize <= _MOST_BYTES_HELD:
+        return _lacks_shares(np.asarray(array[tuple(box)]), [slice(0, n) for n in shape], None)
+    return _lacks_shares(array, box, chunks)
 
 
 def is_unwritten_at(path: Any, offset: int, array: Sliceable, key: Any, is_data: Callable[[Any], bool]) -> bool:

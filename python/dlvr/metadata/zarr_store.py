@@ -19,10 +19,10 @@ import numpy.typing as npt
 
 from ..encoding import Encoding
 from ..errors import BadVolume
-from ..pieces import Box, boxes
+from ..pieces import Box, boxes, chunks_meeting
 from .described import LazyArray, as_slices
 from .source_reads import Reads
-from .unwritten import breaks_off, chunks_meeting, has_unwritten_zeros, is_fill
+from .unwritten import breaks_off, has_unwritten_zeros, is_fill
 from .variable import Variable
 
 # A field is cut off at a face if it has this many values there, and this share of those that it has two layers within.
@@ -164,7 +164,7 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
         return any(part[inner].all() for part in parts for inner in boxes(part.shape, hidden))
     if all(map(is_stored, chunks)):
         if fill == 0:
-            return has_unwritten_zeros(values, key, is_data, is_chunked=True)
+            return has_unwritten_zeros(values, key, is_data, array.chunks)
         return is_data(fill) and breaks_off(values, box, fill)
     has_background = any(is_fill(values[chunks[index]], fill).any() for index in filter(is_stored, chunks))
     if array.fill_value is None or not has_background:
