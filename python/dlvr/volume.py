@@ -393,7 +393,8 @@ class Volume:
             grid.warn_of_no_scale()
         if found and self.origin is None and not set(self.kept_axes).isdisjoint(self.source.lost_bounds):
             raise BadVolume(
-                "its coordinates name bounds, which xarray has left behind. Leave it unloaded, or give its low corner: "
+                "its coordinates had bounds, which xarray has left behind. Leave it unloaded and its coordinates "
+                "unchanged, or give its low corner: "
                 f"if they are the cells' centres, that is dlvr.Volume(array, origin={[float(x) for x in found[0]]})."
             )
         self.origin, self.spacing = found or (None, None)

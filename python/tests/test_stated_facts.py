@@ -197,6 +197,34 @@ def test_bounds_place_the_cells_of_an_array_of_xarray():
     assert as_volumes([RAMP], {"origin": [1, 2, 3] * units.kpc, "length_units": "kpc"})[0].origin[2] == 3
 
 
+@pytest.mark.parametrize("opened", [xarray.load_dataset, xarray.open_dataset, lambda _: xarray.open_zarr("store")])
+def test_a_changed_coordinate_that_was_off_centre_needs_an_origin(opened):
+    z = 2.0 * np.arange(5)
+    xarray.load_dataset(with_bounds(z, [z, z + 2])).to_zarr("store")
+    with opened("a.nc") as dataset:
+        rho = dataset.rho
+        for changed in rho.z + 10, rho.z / 1000, rho.z.copy(data=z + 10):
+            with pytest.raises(BadVolume, match=r"bounds.*origin="):
+                Volume(rho.assign_coords(z=changed))
+            assert Volume(rho.assign_coords(z=changed), origin=(0, 0, 10)).origin[2] == 10
+        assert Volume(rho.assign_coords(z=rho.z + 1)).origin[2] == 0
+        assert Volume(rho.rename(z="height"), axes="zyx").origin[2] == 0
+
+
+@pytest.mark.parametrize("ends", [(-1, 9), (0, 8)])
+def test_a_changed_coordinate_that_was_centred_needs_none(ends):
+    z = 2.0 * np.arange(5)
+    rho = xarray.load_dataset(with_bounds(z, np.clip([z - 1, z + 1], *ends))).rho
+    assert Volume(rho.assign_coords(z=rho.z + 10, x=rho.x + 1)).origin == [0.5, -0.5, 9]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing names the file")
+def test_bounds_outlive_changes_to_the_values_and_all_coordinates():
+    z = 2.0 * np.arange(5)
+    rho = 2 * xarray.load_dataset(with_bounds(z, [z, z + 2])).rho
+    assert Volume(rho.assign_coords({name: rho[name] + 10 for name in "xyz"})).origin[2] == 10
+
+
 def test_the_least_value_of_a_smooth_tile_is_no_blank():
     values = np.fromfunction(lambda z, y, x: 1000 + np.sin(x / 40), (2, 3, 64)).astype("f4")
     fits.HDUList([fits.PrimaryHDU(), fits.CompImageHDU(values.copy(), quantize_method=2, dither_seed=1)]).writeto("a")

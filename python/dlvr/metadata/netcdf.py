@@ -88,7 +88,7 @@ def xarray_variable(array: Any) -> Variable:
 
     def find(name: str, skipped: int) -> Variable | None:
         for other in (it for it in coordinates.values() if (it.attrs | it.encoding).get("bounds") == name):
-            if other.dtype.kind in "fiu" and (pairs := bounds_of(array, other, name)) is not None:
+            if other.dtype.kind in "fiu" and (pairs := bounds_of(array, other)) is not None:
                 return Variable(pairs, name, ("", ""), {}, Encoding, find)
         if skipped or name not in coordinates:
             return None

@@ -4,12 +4,16 @@ from __future__ import annotations
 
 import contextlib
 import gc
+import itertools
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+
+from ..encoding import text_of
+from ..grid import TOLERANCE
 
 _NETCDF_WRAPPERS = "NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper"
 
@@ -77,30 +81,63 @@ def variables_behind(array: Any) -> dict[tuple[Path, str], list[Any]]:
 
 
 def has_lost_bounds(array: Any, dimension: Any) -> bool:
-    """Whether that coordinate names some, and nothing leads back to its file or store."""
+    """Whether that coordinate names some that are out of reach, or was off their centres and has been changed."""
     coordinate = array.coords[dimension]
-    if "bounds" not in coordinate.attrs | coordinate.encoding or os.path.isfile(coordinate.encoding.get("source", "")):
+    if not _name_of_bounds(coordinate):
+        if "dtype" in coordinate.encoding:  # It is as it was stored.
+            return False
+    elif not os.path.isfile(coordinate.encoding.get("source", "")) and next(stores_behind(array), None) is None:
+        return True
+    if coordinate.dtype.kind not in "fiu" or bounds_of(array, coordinate) is not None:
         return False
-    return next(stores_behind(array), None) is None
+    if not (stored := _stored_bounds(array, coordinate)):
+        return False
+    values, pairs = stored
+    centres, widths = pairs.mean(axis=1), np.ptp(pairs, axis=1)
+    slack = TOLERANCE * widths.min()
+    was_off_centre = np.ptp(widths) <= slack and np.all(np.abs(values - centres) > slack)
+    return bool(was_off_centre) and not all(np.abs(centres - it).min() <= slack for it in coordinate.values)
 
 
-def bounds_of(array: Any, coordinate: Any, name: str) -> Any:
+def bounds_of(array: Any, coordinate: Any) -> Any:
     """They have an axis that the field lacks, so xarray leaves them behind. None if they cannot be found."""
+    if _name_of_bounds(coordinate) and (stored := _stored_bounds(array, coordinate)):
+        by_value = dict(zip(stored[0].tolist(), stored[1], strict=True))
+        with contextlib.suppress(KeyError, TypeError):
+            return np.array([by_value[value] for value in coordinate.values.tolist()])
+    return None
 
-    def chosen(stored: Any) -> Any:
-        by_value = dict(zip(stored[coordinate.name][:].tolist(), stored[name][:], strict=True))
-        return np.array([by_value[value] for value in coordinate.values.tolist()])
 
-    with contextlib.suppress(ImportError, OSError, KeyError, TypeError, ValueError):
-        for store in stores_behind(array):
+def _name_of_bounds(coordinate: Any) -> str:
+    return text_of((coordinate.attrs | coordinate.encoding).get("bounds", ""))
+
+
+def _stored_bounds(array: Any, coordinate: Any) -> tuple[Any, Any] | None:
+    """The coordinate's values and their bounds in the file or store. It may have been renamed or changed since."""
+
+    def among(variables: Iterable[tuple[str, Any, Any]]) -> tuple[Any, Any]:
+        named = {name: (stored, text_of(attributes.get("bounds", ""))) for name, stored, attributes in variables}
+        name = _name_of_bounds(coordinate) or named[coordinate.name][1]
+        owners = {own: stored for own, (stored, its_bounds) in named.items() if name and its_bounds == name}
+        values, pairs = owners[coordinate.name if coordinate.name in owners else min(owners)][:], named[name][0][:]
+        if not len(values) or pairs.shape != (*values.shape, 2):
+            raise ValueError("they are not its bounds")
+        return values, pairs
+
+    errors = ImportError, OSError, KeyError, TypeError, ValueError
+    for store in itertools.islice(stores_behind(array), 1):
+        with contextlib.suppress(*errors):
             import zarr
 
-            return chosen(
-                zarr.open_group(store.store, mode="r", path=store.path.rpartition("/")[0], **_chunks_of(store))
-            )
-        if (path := Path(coordinate.encoding.get("source", ""))).is_file():
-            with variables_in(path) as variables:
-                return chosen({its_name: stored for its_name, stored, _ in variables})
+            group = zarr.open_group(store.store, mode="r", path=store.path.rpartition("/")[0], **_chunks_of(store))
+            if coordinate.name not in group:
+                return among((name, it, it.attrs) for name, it in group.arrays())
+            names = coordinate.name, str(group[coordinate.name].attrs["bounds"])  # Not every store can be listed.
+            return among((name, group[name], group[name].attrs) for name in names)
+    own = Path(coordinate.encoding.get("source", ""))
+    for path in [own] if own.is_file() else [path for path, _ in variables_behind(array)][:1]:
+        with contextlib.suppress(*errors), variables_in(path) as variables:
+            return among(variables)
     return None
 
 
