@@ -11,4 +11,5 @@
   `test_a_frame_leaves_an_idle_connection_that_a_relay_has_forgotten` and `test_a_slow_read_is_repeated_once_and_keeps_its_own_answer`.
 - **What failed.** Reusing a connection only within a second missed one that dies between two quick calls, and made
   ordinary reads from far away nearly three times as slow. `TCP_USER_TIMEOUT` exists only on Linux, and misses a relay that acknowledges what it drops.
-- **Open.** A frame with a limit under eight round trips is `Late` once, since dialling anew would get many such frames refused. That case of the test is an expected failure.
+- **Short limits.** A frame with a limit under eight round trips was still `Late` once, since dialling anew would get many such frames refused. On an idle connection it now asks for `100 Continue`, without waiting for that. If none comes in a little over a round trip, the frame is asked for on a new connection too, and the first picture wins. Behind a proxy that withholds it, such a frame is drawn twice. `test_a_frame_on_a_sound_idle_connection_is_asked_for_once` guards the usual case.
+- **Open.** Noticing the silence, dialling and asking take over three round trips, or four with TLS, so a shorter limit is `Late` once. That case of the test is an expected failure. So as not to spoil a living first call, a refusal of the second is not passed on.

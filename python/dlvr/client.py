@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import math
 import os
+import threading
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, overload
@@ -14,7 +16,7 @@ from .backoff import is_over_limit
 from .errors import DlvrError, Late, Refused, Unreachable
 from .figures import figure
 from .frame import Frame, Json, vetted, warn_of_other_data
-from .gateways import Gateways, Timing, dataset_path, to_json
+from .gateways import BRIEF_IDLE_S, Fallback, Gateways, Timing, dataset_path, to_json
 from .link import LinkGauge
 from .local import read_cluster
 from .projections import Projection
@@ -35,8 +37,8 @@ if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
 # A frame costs too much to ask for twice, so it does not risk its time on a connection that may have been forgotten
-# while it lay idle, unless dialling would take over this share of its limit.
-_BRIEF_IDLE_S, _MOST_DIALLING_SHARE = 1.0, 0.25
+# while it lay idle, unless dialling would take over this share of its limit. Then it dials only once that seems dead.
+_MOST_DIALLING_SHARE = 0.25
 
 
 def _first_ready(dataset: Json) -> int:
@@ -104,7 +106,7 @@ class Client(Reductions):
         complete = json.loads(to_json(complete_request(request, options)))
         conclude_check = check_if_recoloured(self._gateways, request, complete)
         if self._gauge.dialling_s() <= _MOST_DIALLING_SHARE * complete["limit_ms"] / 1000:
-            self._gateways.close(_BRIEF_IDLE_S)
+            self._gateways.close(BRIEF_IDLE_S)
         lost_s, backoff = self._gauge.prepare(complete), backoff_for(request, options)
         try:
             (frame,) = backoff.run(
@@ -301,21 +303,29 @@ class Client(Reductions):
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _fetch_frame(self, race: Race, url: str, request: Json, **options: Any) -> Frame:
+        png = self._gateways.exchange(
+            url,
+            "POST",
+            "/v1/frames",
+            lambda: race.text_of(url, request).encode(),
+            timeout_s=race.seconds_left() + 1,
+            hangup=race.hangup,
+            headers=self._gauge.headers(),
+            timing=(timing := Timing()),
+            **options,
+        )
+        self._gauge.note_frame(len(png), timing)
+        return Frame(png)
+
     def _post(self, race: Race, url: str, request: Json) -> None:
-        timeout_s, timing = race.seconds_left() + 1, Timing()
+        def repeat() -> None:
+            with contextlib.suppress(DlvrError):  # The first call may be alive, and the cause of a refusal.
+                race.deliver(self._fetch_frame(race, url, request, longest_idle_s=BRIEF_IDLE_S))
+
+        fallback = Fallback(self._gauge.receipt_s(), lambda: threading.Thread(target=repeat, daemon=True).start())
         try:
-            png = self._gateways.exchange(
-                url,
-                "POST",
-                "/v1/frames",
-                lambda: race.text_of(url, request).encode(),
-                timeout_s=timeout_s,
-                hangup=race.hangup,
-                headers=self._gauge.headers(),
-                timing=timing,
-            )
-            self._gauge.note_frame(len(png), timing)
-            race.deliver(Frame(png))
+            race.deliver(self._fetch_frame(race, url, request, fallback=fallback))
         except Unreachable as failure:
             race.give_up_on(url, failure)
         except Refused as refusal:

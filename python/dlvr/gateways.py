@@ -10,6 +10,7 @@ import math
 import os
 import queue
 import random
+import selectors
 import socket
 import ssl
 import threading
@@ -31,6 +32,7 @@ USUAL_TIMEOUT_S = 30.0
 
 # Firewalls forget idle connections, and then drop their packets without a word.
 LONGEST_IDLE_S = 60.0
+BRIEF_IDLE_S = 1.0
 
 # A call on such a connection looks like a slow one, so after this long it is made on a new connection too. Where
 # answers have lately been slow, it waits longer, so as not to double the work of a gateway that is already behind.
@@ -54,6 +56,14 @@ class Timing:
     # When the call was sent, for as long as it waits for a header on a connection that had lain idle.
     unheard_since: float | None = None
     heard_at: float = 0  # When bytes of the answer's body last came.
+
+
+@dataclass(frozen=True)
+class Fallback:
+    """What to do if a call on a connection that had lain idle is not acknowledged so soon. The call goes on too."""
+
+    after_s: float
+    begin: Callable[[], None]
 
 
 class _FromMemory(bytes):
@@ -152,6 +162,12 @@ def _send(
         return connection.request(method, target, body, headers)
     slices = (body[at : at + _SLICE_BYTES] for at in range(0, len(body), _SLICE_BYTES))
     connection.request(method, target, slices, headers | {"Content-Length": str(len(body))})
+
+
+def _speaks_within(sock: socket.socket, seconds: float) -> bool:
+    with selectors.DefaultSelector() as selector:
+        selector.register(sock, selectors.EVENT_READ)
+        return bool(selector.select(seconds))
 
 
 def _slices_of(response: http.client.HTTPResponse, timing: Timing) -> Iterator[bytes]:
@@ -403,6 +419,7 @@ class Gateways(ForkSafe):
         timing: Timing | None = None,
         longest_idle_s: float = LONGEST_IDLE_S,
         on_line: OnLine | None = None,
+        fallback: Fallback | None = None,
     ) -> bytes:
         """One call to one gateway, which may be silent for `timeout_s`. Raises Refused or Unreachable.
 
@@ -412,7 +429,8 @@ class Gateways(ForkSafe):
         target = urlsplit(url).path + path  # A proxy may serve the gateway under a path.
         timing = timing or Timing()
         while True:
-            connection = self._take_connection(url, longest_idle_s)
+            connection, idle_s = self._take_connection(url, longest_idle_s)
+            receipt = {"Expect": "100-continue"} if fallback and idle_s >= BRIEF_IDLE_S else {}
             was_idle = connection.sock is not None
             try:
                 if not was_idle:
@@ -425,7 +443,9 @@ class Gateways(ForkSafe):
                 with hangup.covering(connection.sock) if hangup else contextlib.nullcontext():
                     # A refusal may come before the body has been taken.
                     with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
-                        _send(connection, method, target, payload, {**self.headers, **(headers or {})})
+                        _send(connection, method, target, payload, {**self.headers, **(headers or {}), **receipt})
+                    if fallback and receipt and not _speaks_within(connection.sock, fallback.after_s):
+                        fallback.begin()
                     response = connection.getresponse()
                     begun, timing.unheard_since = time.monotonic(), None
                     if on_line and response.getheader("Content-Type") == "application/x-ndjson":
@@ -467,14 +487,15 @@ class Gateways(ForkSafe):
             while idle and time.monotonic() - idle[0][1] >= least_idle_s:
                 idle.pop(0)[0].close()
 
-    def _take_connection(self, url: str, longest_idle_s: float) -> http.client.HTTPConnection:
+    def _take_connection(self, url: str, longest_idle_s: float) -> tuple[http.client.HTTPConnection, float]:
+        """With how long it has lain idle."""
         with self._lock:
             while self._idle[url]:
                 connection, last_used = self._idle[url].pop()
-                if time.monotonic() - last_used < longest_idle_s:
-                    return connection
+                if (idle_s := time.monotonic() - last_used) < longest_idle_s:
+                    return connection, idle_s
                 connection.close()
         parts = urlsplit(url)
         if parts.scheme == "https":
-            return http.client.HTTPSConnection(parts.netloc, context=self.tls())
-        return http.client.HTTPConnection(parts.netloc)
+            return http.client.HTTPSConnection(parts.netloc, context=self.tls()), 0
+        return http.client.HTTPConnection(parts.netloc), 0

@@ -17,6 +17,7 @@ _UNTIMED_BYTES = 16 << 10  # So much may come together with the header.
 _LONG_ENOUGH_S = 0.08
 _SLOW_START_ROUND_TRIPS = 4
 _DIALLING_ROUND_TRIPS = 2  # TCP's and TLS's.
+_RECEIPT_ROUND_TRIPS, _RECEIPT_SLACK_S = 1.25, 0.1
 _SHARE_OF_LIMIT, _LEAST_S = 1 / 3, 0.1  # For measuring.
 
 
@@ -43,6 +44,10 @@ class LinkGauge:
     def dialling_s(self) -> float:
         """What a new connection would take of a frame's limit. Nothing if the link must first be measured."""
         return _DIALLING_ROUND_TRIPS * link[1] if (link := self._link) else 0.0
+
+    def receipt_s(self) -> float:
+        """How soon a gateway acknowledges a call on a sound connection."""
+        return _RECEIPT_SLACK_S + _RECEIPT_ROUND_TRIPS * (link[1] if (link := self._link) else LONGEST_ROUND_TRIP_S)
 
     def prepare(self, request: Json) -> float:
         """Measures the link unless it is known. Returns the seconds that this took."""

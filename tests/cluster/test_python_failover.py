@@ -115,9 +115,8 @@ def test_a_read_leaves_a_connection_that_a_relay_has_forgotten(start_cluster: St
     [
         (60_000, 0),
         (2000, 0),
-        pytest.param(
-            2000, 0.3, marks=pytest.mark.xfail(strict=True, raises=dlvr.Late, reason="it has no time to dial")
-        ),
+        (2000, 0.3),
+        pytest.param(700, 0.3, marks=pytest.mark.xfail(strict=True, raises=dlvr.Late, reason="it has no time to dial")),
     ],
 )
 @pytest.mark.timed
@@ -146,6 +145,36 @@ def test_a_frame_leaves_an_idle_connection_that_a_relay_has_forgotten(
         forgotten.update(opened)
         time.sleep(1.1)
         assert client.render("nova", width=32, limit_ms=limit_ms).final
+
+
+@pytest.mark.timed
+def test_a_frame_on_a_sound_idle_connection_is_asked_for_once(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.run("synth", "--dataset", "nova", "--shape", 32)
+    gateway, calls = urlsplit(cluster.gateways[0].url), []
+
+    def relay(near: socket.socket) -> None:
+        with socket.create_connection((gateway.hostname, gateway.port)) as far:
+            while data := (end := select.select([near, far], [], [])[0][0]).recv(1 << 16):
+                if data.startswith(b"POST /v1/frames"):
+                    calls.append(data)
+                if b"image/png" in data and end is far:  # As if it took that long to draw.
+                    receipt, status, rest = data.partition(b"HTTP/1.1 200")
+                    near.sendall(receipt)
+                    time.sleep(0.8)
+                    data = status + rest
+                (far if end is near else near).sendall(data.replace(b'["http://', b'["none://'))
+
+    with (
+        serving(relay) as slow,
+        far_from(slow, 0.5) as address,
+        dlvr.Client(f"http://{address}", cluster.token) as client,
+    ):
+        assert client.render("nova", width=32, limit_ms=60_000).final
+        client._gateways.is_silent = lambda url, timeout_s: False
+        time.sleep(2)
+        assert client.render("nova", width=32, limit_ms=3900).final
+    assert [b"100-continue" in call for call in calls] == [False, True]
 
 
 @pytest.mark.parametrize("status", [None, 429])
