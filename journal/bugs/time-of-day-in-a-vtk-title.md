@@ -11,3 +11,4 @@
 - **Limit.** A title is free text, so no rule knows every other meaning of `time=`. To accept only known codes' titles would drop the times of users' own writers. `--times` replaces it.
 - **What failed next.** "a wall - time=10" and "time=10 PM2.5" lost their times, as a fourth tester, a model, found. Both have them again. "solver on GPU time=10" cannot be told from a GPU time, and has none.
 - **Asking.** "written at time=1405" may be either, so a title that speaks of a date or of its writing, with a number that fits a clock, needs `--times`. A bare "time=1405" stays a time, or every run with whole times would be refused at 1000. `test_stated_facts.py` shows both.
+- **No fix for a bare one.** Asking about those too, unless the run's other times vouch for them, was tried. It refused a lone dump at 1000 or 1405, and whole runs at 1000, 1100, 1200 and at 1400, 1405, 1410. A file written at five past two has just the bytes of such a dump. `test_a_bare_time_of_day_is_no_time` is an expected failure.

@@ -60,3 +60,10 @@ def test_the_start_of_a_date_or_a_time_of_day_is_no_time(tmp_path, title, time):
 def test_a_wall_time_or_a_day_is_no_time(tmp_path, title):
     (tmp_path / "a.vtk").write_text(f"# vtk DataFile Version 3.0\n{title}\n{BODY}")
     assert open_volume(tmp_path / "a.vtk").time is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dump at t = 1405 has the same bytes")
+def test_a_bare_time_of_day_is_no_time(tmp_path):
+    (tmp_path / "a.vtk").write_text(f"# vtk DataFile Version 3.0\ntime=1405\n{BODY}")
+    volume = open_volume(tmp_path / "a.vtk")
+    assert volume.time is None or volume.doubt_of_time
