@@ -68,6 +68,12 @@ def _for_astropy(units: str) -> str:
     return re.sub("[a-zA-Z]+", lambda word: _SPELLINGS.get(word[0].lower(), word[0]), re.sub("[{}]", "", units))
 
 
+def _has_product_after_slash(units: str) -> bool:
+    """W/m.K divides by the kelvin, and Jy/beam.km/s multiplies by the kilometre."""
+    bare = re.sub(r"(?:\*\*|\^)?\([^()]*\)|(?:\*\*|\^)?[-+]?\d+(?:\.\d+)?", "x", units)
+    return bool(re.search(r"/\s*\w+[\s.*]+\w", bare))
+
+
 def factor(own: str, wanted: str) -> Fraction | None:
     """What a number in its `own` units is multiplied by. None if no factor is known to do that."""
     if own == wanted or _NO_UNITS.fullmatch(own):
@@ -81,6 +87,8 @@ def factor(own: str, wanted: str) -> Fraction | None:
         return None
     if (ours := _parts_of(own)) and (theirs := _parts_of(wanted)):
         return Fraction(10) ** (ours[1] - theirs[1]) * ours[2] / theirs[2] if ours[0] == theirs[0] else None
+    if _for_astropy(own) != _for_astropy(wanted) and any(map(_has_product_after_slash, (own, wanted))):
+        return None
     try:
         from astropy.units import Unit
 

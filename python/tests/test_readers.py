@@ -518,7 +518,7 @@ import os, numpy as np, pytest, dlvr
 from astropy.io import fits
 {write}("a.npy", np.ones((20, 20, 20), "f4"))
 volume = dlvr.open_volume("a.npy")
-dlvr.readers.FileArray._require_unchanged = lambda self: os.truncate("a.npy", 0)
+dlvr.readers.FileArray.require_unchanged = lambda self: os.truncate("a.npy", 0)
 with pytest.raises(dlvr.BadVolume, match="shorter"):
     volume.read(np.s_[0:20, 0:20, 0:20])
 """

@@ -36,6 +36,7 @@ def _read(array: Any, key: Any) -> Any:
         whole = _kept[array] = as_numpy(array[tuple(slice(0, size) for size in array.shape)]).copy()
         for old in filter(None, (each() for each in _kept.keyrefs()[:-_SMALL_PIECES_KEPT])):
             _kept.pop(old, None)
+    array.require_unchanged()
     return whole[key]
 
 

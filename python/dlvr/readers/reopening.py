@@ -44,7 +44,7 @@ class FileArray(ForkSafe):
 
     def __getitem__(self, key: Any, /) -> Any:
         stored = self._opened().array[key]
-        self._require_unchanged()
+        self.require_unchanged()
         return stored
 
     def _start_afresh(self) -> None:
@@ -57,13 +57,13 @@ class FileArray(ForkSafe):
         return self._opened().ghosts[key]
 
     def _opened(self) -> Described:
-        self._require_unchanged()
+        self.require_unchanged()
         if (last := getattr(_in_use, "array", lambda: None)()) is not None and last is not self:
             last._found = None
         _in_use.array = weakref.ref(self)
         found = self._found = self._found or self._open_file(self._path)
         return found
 
-    def _require_unchanged(self) -> None:
+    def require_unchanged(self) -> None:
         if any(_stamp(path) != stamp for path, stamp in self._stamps.items()):
             raise BadVolume("it has changed since it was opened. Load a copy that stays as it is.")

@@ -219,6 +219,8 @@ def from_yt(
         raise BadVolume("give the whole dataset, and a region's corners as low= and high=")
     geometry = str(getattr(dataset.geometry, "value", dataset.geometry))
     _require_known_cells(dataset, geometry)
+    if (order := "".join(dataset.coordinates.axis_order)) != "xyz" and sorted(order) == list("xyz"):
+        raise BadVolume(f"its axes are in the order {order}. Upload a covering grid's array, with axes={order!r}.")
     if level if geometry == "spherical" else side is not None:
         raise BadVolume("a spherical dataset takes a side, and any other a level")
     corners = _point(dataset, low, length_units), _point(dataset, high, length_units)
