@@ -25,4 +25,25 @@ The last is the cheapest, but a holder does not know N. A frame mixes pieces of 
 That, a new version of the format, and a last resort for a patch that never passes were not finished, and the loss in a frame's quality was not measured.
 The [tiles](../error-budget.md#the-bits-that-tiles-leave-out) also leave out bits under a bound of chance, so the whole margin would still not be certain.
 
+**A second attempt** was cheaper. It is not in use because time ran out before it had run on a cluster, so its holes, late frames and loss of quality are unknown.
+
+- A holder needs no N. Its box's share `w` is nine tenths its part of the way of some nearby rays through the volume, and one tenth `1/N` for the most blocks on any ray. All holders measure the same rays, so a pixel's shares sum to at most 1.
+- With `V(r) = √(0.25 + 0.75 r)`, a layer may be off by the least of `V(r + w) − (1 − α) V(r)` over all `r ≥ 0`, in margins. By induction any stack is then off by at most `V(1) = 1`.
+- That margin is 0.61 of a level, and 0.25 with fewer rays. The table's third row is too generous: enlarging also multiplies the ray caster's 0.3.
+- Coefficients of over 15 bits are sent in two parts, and a patch that never passes is sent as floats.
+
+The same benchmark, with N = 94. A quarter of each share was even, and `V(0)` was 0.4. A tenth saves another 1 to 3%.
+
+| code and options | today, MB | certain, MB | packing, ns a pixel | worst error |
+|---|---|---|---|---|
+| thrifty, `--edge 4 --level 1` | 17.6 | 17.9 | 8.0 → 17 | 0.44 |
+| thrifty, `--edge 2` | 27.4 | 31.9 | 7.9 → 16 | 0.36 |
+| quick, `--edge 2` | 38.1 | 43.3 | 5.1 → 13 | 0.35 |
+| quick, `--edge 1` | 62.2 | 78.3 | 4.7 → 13 | 0.29 |
+| thrifty, `--edge 2`, a quarter of the rays | 9.9 | 15.1 | 9.0 → 20 | 0.14 |
+| quick, the same | 12.9 | 19.1 | 5.8 → 15 | 0.14 |
+
+Tiles were made certain by holding `δ K W` to 0.06 of a level, which changes no stored byte. That failed two checks of thrift in `tile_chooser_test.cpp`. One case read 99.7% of its bytes, where under 95% is asked, and passes with 0.08.
+And the worst error on a corner was under a tenth of the bound. The unit tests of the codec, the ray caster, the scheduler and the simulator passed, though the simulator still modelled the old bytes.
+
 **Test.** `CodecKnownIssue.APictureMadeToSuitTheDitherKeepsTheShare` is expected to fail.
