@@ -1,10 +1,14 @@
-# A recovery still sometimes ends on one empty holder
+# A recovery still sometimes ended on one empty holder
 
-**Found by** a developer, a model, rerunning an earlier tester's script. **Open.**
+**Found by** a developer, a model, rerunning an earlier tester's script.
 
-**How it shows.** A new cluster of six holders saves a dataset, and at once loses its catalog and one holder's disk. With only that holder up, `dlvr recover` exits with 0, the dataset gets 404, and another takes its name.
-The saved one returns under a stand-in name. This showed in 1 of 6 runs at 3751a439, and in 1 of 3 at c7b586ed.
+**How it showed.** A new cluster of six holders saved a dataset, and at once lost its catalog and one holder's disk. With only that holder up, `dlvr recover` exited with 0, the dataset got 404, and another took its name.
+The saved one returned under a stand-in name. This showed in about 1 run of 4.
 
-**Cause.** Not traced. A guess is that the gateway had not yet written the holders that it knew to its disk.
+**Cause.** A gateway noted the holders on its own disk twice a second, and nothing waited for that. Killed within half a second of their joining, it knew of none but the emptied one. Deletions and revoked holders had the same gap.
 
-**Test.** None yet.
+**Fix.** A change to the directory wakes every gateway's writer at once. A creation, an upload, a deletion, a revocation and the end of a drain each wait for the answering gateway's.
+
+**Cost.** One sync of the gateway's disk after each change to the directory. A disk that hangs holds calls up for 5 s, once. From then on it counts as lost, as one that fails does.
+
+**Test.** `test_gateway_memory.py`.

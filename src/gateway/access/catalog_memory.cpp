@@ -13,6 +13,7 @@ namespace dlvr {
 namespace {
 
 constexpr Duration kTurn = std::chrono::milliseconds(500), kRetryPause = std::chrono::seconds(10);
+constexpr Duration kDiskPatience = std::chrono::seconds(5);
 
 record::SeenRevision read_seen(const std::filesystem::path& file) {
   if (!std::filesystem::exists(file)) return {};
@@ -79,7 +80,9 @@ CatalogMemory::CatalogMemory(Context& context)
   context.catalog.on_edition([this] {
     forget_if_sound();
     if (first_revision_ == 0) first_revision_ = context_.catalog.replica().revision();
+    edited_.notify_all();
   });
+  context.await_memory = std::bind_front(&CatalogMemory::await_noted, this);
   spawn(context.node.loop(), restart_if_gone_back_early(context));
 }
 
@@ -154,19 +157,41 @@ Async<> CatalogMemory::keep_noting(ClusterId catalog) {
   if (has_run_on_another(catalog)) seen.add_former_catalogs(seen_.catalog());
   Revision edition = -1;
   const auto write = [&] { return write_seen(file_, seen); };
-  for (bool is_written = false;; co_await sleep_for(is_written ? kTurn : kRetryPause)) {
+  while (true) {
     // However far a catalog that has gone back gets meanwhile, the next run must know.
     const Revision revision = context_.catalog.was_replaced() ? INT64_MAX : context_.catalog.replica().revision();
-    if (is_written && seen.revision() == revision) continue;
-    seen.set_revision(revision);
     const Directory& directory = context_.catalog.directory();
+    if (!writing_since_ && seen.revision() == revision) {
+      co_await edited_.wait(Clock::now() + kTurn);
+      continue;
+    }
+    seen.set_revision(revision);
     if (std::exchange(edition, directory.edition) != directory.edition) {
       note_holders(directory, seen);
       note_recollection(context_, seen);
     }
-    is_written = co_await run_on(disk, write);
+    if (!writing_since_) writing_since_ = Clock::now();
+    const bool is_written = co_await run_on(disk, write);
+    noted_edition_ = edition;
+    written_.notify_all();
+    if (!is_written) {
+      writing_since_ = Clock::now() - kDiskPatience;
+      co_await sleep_for(kRetryPause);
+      continue;
+    }
+    writing_since_.reset();
     // After a restore, the operator says when.
-    if (is_written && revision == INT64_MAX && context_.catalog.etcd().was_restored()) context_.node.restart();
+    if (revision == INT64_MAX && context_.catalog.etcd().was_restored()) context_.node.restart();
+  }
+}
+
+// A disk that fails or hangs is as good as lost, and must not stop the gateway.
+Async<> CatalogMemory::await_noted() {
+  const Revision edition = context_.catalog.directory().edition;
+  while (noted_edition_ < edition && has_reminded_ && !context_.catalog.was_replaced()) {
+    const Time deadline = writing_since_.value_or(Clock::now()) + kDiskPatience;
+    if (Clock::now() >= deadline) co_return;
+    co_await written_.wait(deadline);
   }
 }
 

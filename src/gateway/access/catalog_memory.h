@@ -21,6 +21,7 @@ class CatalogMemory {
   bool plan_holders(const Directory& directory, Txn& txn) const;
   void forget_if_sound();
   Async<> keep_noting(ClusterId catalog);
+  Async<> await_noted();
 
   Context& context_;
   const std::filesystem::path file_;
@@ -28,6 +29,9 @@ class CatalogMemory {
   const record::SeenRevision seen_;  // By an earlier run.
   Revision first_revision_ = 0;      // That this run has read.
   bool has_reminded_ = false;
+  Revision noted_edition_ = -1;
+  std::optional<Time> writing_since_;  // Until a write succeeds.
+  Signal edited_, written_;
 };
 
 }  // namespace dlvr

@@ -96,6 +96,7 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
     DatasetPtr created = found->second;
     require_same_description(created->description, created->appended, description);
     co_await context.notes.spread();
+    co_await context.await_memory();
     co_return created;
   }
 }

@@ -16,6 +16,7 @@ constexpr Duration kPatience = 9s, kLookAgain = 20ms;
 
 Async<> require_kept_by_most(const Context& context, const Session& session,
                              std::function<std::set<HolderId>()> keepers) {
+  co_await context.await_memory();
   for (const Time deadline = Clock::now() + kPatience;; co_await sleep_for(kLookAgain)) {
     const Witnesses present = session.present_holders();
     const std::set<HolderId> noted = keepers();

@@ -83,6 +83,7 @@ struct DataService::Parts {
     const DrainProgress progress = co_await advance_drain(context, revocations, holder, permit);
     if (!progress.done) co_return progress;
     co_await revocation_copies.spread();
+    co_await context.await_memory();
     if (revocation_copies.are_kept()) co_return progress;
     co_return DrainProgress{.remark = "waiting until most holders, in three groups, have noted that it has left"};
   }

@@ -101,6 +101,7 @@ Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset
       for (const size_t index : open) results[index].skipped = true;
       co_return Indices();
     }
+    if (upload) co_await context.await_memory();
     if (upload) upload->require_standing(context.catalog.directory());
 
     std::vector<BlockChange> confirmed;

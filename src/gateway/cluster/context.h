@@ -64,6 +64,8 @@ struct Context {
   Roster roster;
   NoteSender notes;
   Recollection recollection;
+  // Before a change is confirmed. Returns once this gateway's disk has the present holders, revocations and deletions.
+  std::function<Async<>()> await_memory;
   std::function<double()> link_bytes_per_s;  // What this gateway can take in, as measured.
   bool has_reminded_catalog = false;         // Until then a restored catalog may lack drains that this gateway saw.
 
