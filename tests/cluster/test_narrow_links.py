@@ -159,6 +159,23 @@ def test_two_tabs_on_one_narrow_link_get_no_other_user_refused(
     assert cluster.gateways[0].metrics()["dlvr_client_link_narrowed"] == 0
 
 
+def test_a_new_look_that_compresses_well_is_drawn_on_a_slow_stream(slow_user: User) -> None:
+    """At the byte a pixel that is guessed, its sketch would need 0.8 s."""
+    slow_user.send(SMOOTH | {"limit_ms": 20_000})
+    slow_user.wait_for_endings()
+
+    def is_drawn(shade: int) -> bool:
+        look = {"limit_ms": 500, "width": 720, "height": 720, "background": [shade / 64, 0, 1]}
+        exchange = slow_user.send(SMOOTH | look)
+        slow_user.wait_for_endings()
+        assert exchange.ending
+        return exchange.ending.status != "refused" and -1 not in levels_in_time(exchange)
+
+    # On a busy machine a sketch can come too late to be judged.
+    assert any(is_drawn(shade) for shade in range(64))
+    slow_user.close()
+
+
 def test_a_slow_stream_is_refused_what_its_link_cannot_carry_and_the_suggested_limit_works(slow_user: User) -> None:
     refused = slow_user.send(NOISE | {"limit_ms": 500})
     slow_user.wait_for_endings()
@@ -189,14 +206,18 @@ def test_a_request_that_waited_unread_for_too_long_is_not_refused(cluster: Clust
 
     for _ in range(5 if pongs else 1):  # A busy gateway may miss its moment to refuse.
         with contextlib.closing(websocket.create_connection(url, 8, subprotocols=["dlvr", cluster.token])) as stream:
-            gateway.pause()
+            for node in gateway, *cluster.holders:
+                node.pause()
             try:
                 stream.send(json.dumps(request | {"seq": 0}))
                 time.sleep(0.5)
                 if pongs:
                     stream.pong()
-            finally:
                 gateway.resume()
+                time.sleep(0.2)  # No sketch shows its real size while a refusal seems to be allowed.
+            finally:
+                for node in gateway, *cluster.holders:
+                    node.resume()
             assert ending_of(stream) == "final"
         request["height"] += 1
 

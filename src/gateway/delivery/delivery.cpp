@@ -20,6 +20,8 @@ constexpr Duration kStallAllowance = 250ms;
 constexpr double kMarginKept = 0.6;
 // After this long with no newer request, a view is taken to have settled.
 constexpr Duration kSettleTime = 300ms;
+// A refusal that could have left at once must not be late for a hiccup of the gateway's.
+constexpr Duration kTrialMargin = 50ms;
 
 }  // namespace
 
@@ -114,6 +116,15 @@ Duration Delivery::admit(FrameId id, const Ranking& ranking, size_t lost_blocks,
   if (taken > 0s) lacking = std::max(lacking, taken);
   frame.lacks_time = lacking > 0s;
   return lacking;
+}
+
+std::optional<Time> Delivery::begin_trial(FrameId id, Duration lacking, Duration drawing, Time now) {
+  Frame& frame = frames_.at(id);
+  const Time end = last_refusal(id) - kTrialMargin;
+  if (lacking >= time_for_larger_png(id) || now + drawing + compose_time(frame) > end || !can_refuse(id, end))
+    return std::nullopt;
+  reserve(frame, 0);
+  return end;
 }
 
 bool Delivery::hold(FrameId id, double bytes) {

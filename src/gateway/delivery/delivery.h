@@ -63,6 +63,9 @@ class Delivery {
   // Reserves its place on the way out. Gives how much longer its limit would have to be for its sketch, which needs
   // `drawing` to be drawn, to arrive in time and hurt no admitted frame. If that is above zero, refuse the frame.
   Duration admit(FrameId frame, const Ranking& ranking, size_t lost_blocks, RayGrid grid, Duration drawing, Time now);
+  // A sketch's size is a guess. If only that keeps it out, and it can be made while a refusal is still allowed, this
+  // gives by when. It then keeps no time for its PNG, which must find room as it comes.
+  std::optional<Time> begin_trial(FrameId frame, Duration lacking, Duration drawing, Time now);
   // Whether it may come to hold so many bytes of partial images. If so they are counted until its release, and if not
   // it has to wait. A user's frame that is alone in holding any always may.
   bool hold(FrameId frame, double bytes);

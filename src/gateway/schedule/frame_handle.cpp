@@ -11,7 +11,7 @@ std::optional<FrameHandle> FrameHandle::of(Scheduler& scheduler, FrameId frame) 
 
 bool FrameHandle::is_drawing() const {
   return frame_.work && !frame_.work->is_over() && frame_.work->terms().others == 0 && !frame_.is_forced &&
-         !is_outdated();
+         !frame_.trial && !is_outdated();
 }
 
 bool FrameHandle::has_lost_blocks(const Ranking& ranking) const {
@@ -59,6 +59,7 @@ bool FrameHandle::give(const GivenPicture& given, Png png, Time now) {
   const bool is_last_hope = source.is_sketch && now >= frame_.times.finish;
   if (!delivery.has_png(frame_.id) && !is_last_hope && !delivery.make_room(frame_.id, png.bytes, now)) return false;
   if (!delivery.put(frame_.id, std::move(png), source, now)) return false;
+  frame_.trial.reset();
   stream().last_view = frame_.request.view;
   stream().last_bias = given.bias;
   if (frame_.work) {

@@ -64,11 +64,12 @@ TEST_F(KnownIssues, ALinkThatNarrowsAfterAdmissionMakesARefusalLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_at, kTestStart + 200ms), "refused_at");
 }
 
-TEST_F(KnownIssues, AnUnseenLooksSketchThatCompressesWellIsRefusedNeedlessly) {
+TEST_F(KnownIssues, AnUnseenLooksSketchThatCompressesWellButComesSlowlyIsRefusedNeedlessly) {
   client_bytes_per_s = 625e3;
   png_bytes = 10'000;
   request_on(stream, std::nullopt, 1000, 1000);
-  run_for(1200ms, all_draw);
+  run_for(200ms, none_answers);
+  run_for(1s, all_draw);
   const Received::Kind ending = delivered.at(0).kind;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
 }

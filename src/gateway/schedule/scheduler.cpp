@@ -142,6 +142,11 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   const Duration needed = work->time_needed(sketch, now);
   Duration lacking = delivery_.admit(id, work->ranking(), lost_blocks, sketch.cuts.grid, needed, now);
   if (!is_held) lacking = std::max(lacking, frame->times.finish - now);
+  if (lacking > 0s && is_held && !policy_.one_level && streams_.at(frame->stream).frames.size() == 1) {
+    const Duration for_larger = delivery_.time_for_larger_png(id);
+    if (const std::optional<Time> end = delivery_.begin_trial(id, lacking, needed, now))
+      frame->trial = {*end, std::exchange(lacking, 0s) + for_larger};
+  }
   if (refuse_in_time(*frame, lacking, needed, now)) return;
   frame->is_forced = lacking > 0s;
 
@@ -192,7 +197,9 @@ void Scheduler::tick(Time now) {
     Frame& frame = next++->second;
     update_times(frame);
     const Duration waited = now - frame.times.arrived;
-    if (is_outdated(frame) && now + Reserve::kSafety / 2 >= delivery_.due(frame.id)) {
+    if (frame.trial && (now >= frame.trial->end || is_outdated(frame))) {
+      refuse(frame, {}, waited, now);
+    } else if (is_outdated(frame) && now + Reserve::kSafety / 2 >= delivery_.due(frame.id)) {
       supersede(frame);  // Its picture can no longer be in time, but this notice can.
     } else if (!frame.has_started) {
       start_if_due(frame, now);
@@ -216,7 +223,7 @@ void Scheduler::update_times(Frame& frame) {
 }
 
 void Scheduler::refine(Frame& frame, Time now) {
-  if (!frame.work->wants_pass(now)) return;
+  if (frame.trial || !frame.work->wants_pass(now)) return;
   const RayGrid densest = delivery_.expect_pass(frame.id, 0, now);
   update_times(frame);
   std::optional<PassPlan> plan = frame.work->plan_pass(densest, now);
@@ -272,7 +279,10 @@ void Scheduler::composed(FrameId id, Png png, Time now) {
   const double ray_error = png.ray_error;
   // A frame that draws for others goes on for those whose time is not yet up.
   const bool draws_on = frame->times.last_joined && frame->composing.has_timeouts;
+  const bool fails_trial = std::exchange(frame->trial, {}) && !delivery_.make_room(id, png.bytes, now);
   const bool is_kept = !draws_on && delivery_.put(id, std::move(png), frame->composing, now);
+  if (fails_trial)
+    return refuse(*frame, std::max<Duration>(delivery_.lateness(id, now), 0s), now - frame->times.arrived, now);
   frame->work->note_png(is_kept, ray_error, now);
   Stream& stream = streams_.at(frame->stream);
   stream.last_view = frame->request.view;
@@ -352,6 +362,7 @@ void Scheduler::refuse(Frame& frame, Duration lacking, Duration needed, Time now
                 needed / 1ms, lacking / 1ms);
   Stream& stream = streams_.at(frame.stream);
   stream.answered = now;
+  if (frame.trial) lacking += frame.trial->lacking;
   const Duration more = lacking + 4 * needed + delivery_.time_for_larger_png(frame.id);
   const int64_t retry_limit_ms = frame.request.limit_ms + more / 1ms + 50;
   const std::optional<int64_t> seq = frame.seq;

@@ -63,6 +63,11 @@ class Scheduler {
   // On the gateway's link. A dearer picture is shown only as the first or the last.
   static constexpr Duration kCheapPreview = std::chrono::milliseconds(30);
 
+  // Its sketch is drawn only to learn the size, and is refused unless that proves small enough.
+  struct Trial {
+    Time end;
+    Duration lacking;  // For twice the size that was guessed.
+  };
   struct Frame {
     FrameId id = 0;
     StreamId stream = 0;
@@ -74,6 +79,7 @@ class Scheduler {
     bool has_started = false;  // Until then it waits behind an older view of its stream, or for memory.
     bool is_shown = false;
     bool is_forced = false;  // It lacked time, but its refusal would have been late.
+    std::optional<Trial> trial;
     Delivery::Source composing;
     std::array<std::shared_ptr<const Subject>, kRayGrids> subjects;  // Of the grids that it has used.
     std::unique_ptr<FrameWork> work;                                 // Once it has been admitted.

@@ -176,6 +176,7 @@ TEST_F(Endings, TheSuggestedLimitDoesForASketchThatCompressesBadly) {
   client_bytes_per_s = 625e3;
   png_bytes = 1'800'000;
   request_on(stream, std::nullopt, 400, 1000);
+  run_for(150ms, none_answers);
   const Duration suggested = delivered.at(0).retry_limit_ms * 1ms;
   const Time due = now + suggested + kGraceMs * 1ms;
   request_on(stream, std::nullopt, suggested / 1ms, 1000);
@@ -183,6 +184,24 @@ TEST_F(Endings, TheSuggestedLimitDoesForASketchThatCompressesBadly) {
   ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal, Received::final));
   EXPECT_THAT(delivered[1].manifest.levels, Each(testing::Ne(kMissing)));
   EXPECT_LT(delivered[1].at + from_seconds(png_bytes / client_bytes_per_s), due);
+}
+
+TEST_F(Endings, AnUnseenLooksSketchIsJudgedByItsRealSizeIfItComesSoon) {
+  client_bytes_per_s = 625e3;
+  png_bytes = 10'000;
+  request_on(stream, std::nullopt, 1000, 1000);
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(testing::Ne(kMissing)));
+  EXPECT_THAT(kinds_for(std::nullopt), ElementsAre(Received::final));
+}
+
+TEST_F(Endings, ASketchThatFailsItsTrialIsRefusedInTimeWithALimitThatCarriesIt) {
+  client_bytes_per_s = 625e3;
+  png_bytes = 2'900'000;
+  request_on(stream, std::nullopt, 1000, 1000);
+  run_for(150ms, all_draw);
+  ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal));
+  EXPECT_GT(delivered[0].retry_limit_ms, 1000 * png_bytes / client_bytes_per_s);
+  EXPECT_THAT(open_tasks(), IsEmpty());
 }
 
 TEST_F(Endings, ASketchThatWouldWaitTooLongOnAFullLinkIsRefused) {
@@ -253,6 +272,7 @@ TEST_F(Endings, AFrameThatCompressesWellKeepsNoTimeForTheLargestPng) {
 TEST_F(Endings, ARefusalOfTheLongestLimitSuggestsNone) {
   client_bytes_per_s = 1e3;
   request_on(stream, std::nullopt, kMaxLimitMs, 1000);
+  run_for(150ms, none_answers);
   ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal));
   const Json refusal = refusal_json(NoTime(delivered[0].retry_limit_ms));
   EXPECT_FALSE(refusal.contains("retry_limit_ms"));
