@@ -27,7 +27,8 @@ As part of the link's backlog, the wait also had a tiny picture blended elsewher
 **Cost.** A fourth lane, and one more field in heartbeats and in reports.
 
 **Still open.** What the kernels have taken cannot be overtaken. Under `--gateway-mbit` that is about 200 kB for each holder, or 0.4 s here. Frames with less time than that are refused, and those that
-are admitted just before the link fills have holes. A cure needs holders to send detail at a rate that the gateway grants.
+are admitted just before the link fills have holes. A rate that the gateway grants was tried in its simplest form, with each of three holders' sockets paced by the kernel to a fixed share.
+At 84% of the link in all, 1 of 6 frames of 200 ms got through, at 60% none, and unpaced 2. Why they were still refused was not traced.
 
 **Tests.** `test_an_export_that_fills_the_gateways_link_lets_other_users_floors_pass`, `AFloorThatWouldWaitTooLongOnAFullLinkIsRefused`, `Link.IsFullThoughNoLargeAnswerHasEndedYet`,
 and for the rest `test_a_short_frame_is_drawn_beside_an_export_that_fills_the_gateways_link`, an expected failure.

@@ -26,7 +26,7 @@ In three more, the link itself takes the time.
 | expected failure | state |
 |---|---|
 | `KnownIssues.HoldersThatAreAlwaysSlowerThanTheyReportGetEverySketchAdmitted` | [Six rules were tried](holes-on-a-very-slow-fleet.md), and refused too much. |
-| `KnownIssues.AnUnseenLooksSketchThatCompressesWellIsRefusedNeedlessly` | Not tried: to draw the sketch on trial, and judge its real size while a refusal is allowed. |
-| `test_a_request_that_waited_unread_for_too_long_is_not_refused[True]` | [Not tried](pong-hides-a-requests-wait.md). |
-| `test_a_short_frame_that_meets_a_long_probe_of_the_link_is_not_refused` | It needs a [probe](long-probe-makes-holes.md) that builds no queue. Not tried. |
-| `test_a_short_frame_is_drawn_beside_an_export_that_fills_the_gateways_link` | It needs the gateway to bound [what holders have under way](floors-wait-behind-detail.md). Not tried. |
+| `KnownIssues.AnUnseenLooksSketchThatCompressesWellButComesSlowlyIsRefusedNeedlessly` | A sketch is [drawn on trial](plain-pictures-refused-for-good.md). That cannot help one which comes after the last moment for a refusal. |
+| `test_a_request_that_waited_unread_for_too_long_is_not_refused[True]` | The kernel's timestamps [were tried](pong-hides-a-requests-wait.md), and lose the request's time too. |
+| `test_a_short_frame_that_meets_a_long_probe_of_the_link_is_not_refused` | A paced probe [was tried](long-probe-makes-holes.md), and measured too little. |
+| `test_a_short_frame_is_drawn_beside_an_export_that_fills_the_gateways_link` | Pacing the holders [was tried](floors-wait-behind-detail.md), and got no more frames through. |

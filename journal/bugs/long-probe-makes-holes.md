@@ -14,6 +14,17 @@ Frames of 150 ms on 100 Mbit/s were also blamed on the fix, wrongly: their trial
 
 **Not taken.** To book the filler as expected bytes would leave out its round trip, so a frame of 700 ms would still be admitted, and it would raise the link's price. A shorter probe cannot measure from so far away.
 
+**What failed.** Asking for the filler in eight slices, at a multiple of the expected rate, builds almost no queue. But the figure then grows only by that multiple with each probe, and frames interrupt the probes.
+Each row is four starts of a gateway on 30 Mbit/s, 300 ms from three holders, with frames of 500 ms for 25 s. A link that seems up to twelve times too narrow has larger frames refused instead.
+
+| filler | refused | with holes | the link as measured after 25 s, Mbit/s |
+|---|---|---|---|
+| at once, as today | 32 of 110 | 0 | 24 each time |
+| at 1.5 times the rate | 0 of 100 | 0 | 2, 8, 12 and 14 |
+| at twice the rate | 0 of 100 | 0 | 9, 19, 21 and 24 |
+
+Pacing only the later probes was not tried. An injected delay hides TCP's slow start, so these tests could not show whether the holes would return.
+
 **Cost.** 11 of those 74 were refused. The filler's time goes by the link as measured, so while the first probes still raise that figure, a frame can be refused that would have fitted.
 Later probes come once a minute, and only on an idle gateway.
 

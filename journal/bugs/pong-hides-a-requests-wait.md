@@ -6,6 +6,7 @@
 
 **Cause.** A request is dated by `TCP_INFO`, which tells only when the connection's last bytes came.
 
-**Not tried.** To date it from the stall's beginning would cut short the requests that came at its end, and make their `timeout`s untrue.
+**What failed.** The kernel's own receive timestamps (`SO_TIMESTAMPNS`), in a probe with plain sockets. TCP merges the pong into the unread request's buffer, and keeps the later time: the request's first byte bore the pong's in 15 of 15 tries, at 200 to 20,000 bytes.
+So the gateway cannot tell this from a request that came with the pong. To date it from the stall's beginning would cut short those that came at its end, and make their `timeout`s untrue.
 
 **Test.** `test_a_request_that_waited_unread_for_too_long_is_not_refused[True]`, an expected failure.

@@ -288,7 +288,7 @@ def test_an_export_that_fills_the_gateways_link_lets_other_users_floors_pass(sta
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a floor cannot pass what the kernels have taken")
 def test_a_short_frame_is_drawn_beside_an_export_that_fills_the_gateways_link(start_cluster: StartCluster) -> None:
-    for _ in range(6):  # On about one cluster in seven, the frame gets through.
+    for _ in range(12):  # On up to one cluster in three, the frame gets through.
         assert -1 not in levels_in_time(frame_beside_an_export(start_cluster, 200))
 
 

@@ -61,6 +61,21 @@ def come_back(cluster: Cluster, holders: list[Node]) -> None:
     cluster.wait_until_serving()
 
 
+def test_uploads_get_a_steady_copy_though_their_layout_names_none(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*EQUAL_SPEEDS, "--set", "cluster_edge=1")
+    steady, *sleepers = cluster.holders
+    declare(cluster, sleepers)
+    steady.kill()
+    wait_for(lambda: entries(cluster, [steady])[0]["state"] != "up", "its absence")
+    noise = Noise(cluster, side=4)
+    assert noise.put(0) == 200  # This fixes the timestep's layout.
+    steady.restart()
+    cluster.wait_until_serving()
+    for block in noise.blocks[1:]:
+        assert noise.put(block) == 200
+        assert steady in noise.holders(block)
+
+
 def test_an_owners_word_keeps_blocks_readable_at_night_and_safe_from_two_losses(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*GRACE, *EQUAL_SPEEDS)
     noise = Noise(cluster, side=4).put_all()

@@ -25,8 +25,13 @@ Async<Replicas> ReplicaWriter::spread() {
     const Time now = Clock::now();
     note_progress(now);
     if (is_given_up_ || now >= moved_ + std::max(5 * patience_, transfer_time(bytes_))) throw too_few_holders();
-    if (const std::optional<Replicas> replicas = usable_replicas(preferred_, stored_, seed_)) co_return *replicas;
-    if (const std::optional<Replicas> replicas = usable_replicas(preferred_, promising(now), seed_)) {
+    const std::vector<Candidate> hopeful = promising(now);
+    const bool awaits_steady_copy = std::ranges::all_of(stored_, &Candidate::part_time) &&
+                                    !std::ranges::all_of(hopeful, &Candidate::part_time) &&
+                                    now < moved_ + 4 * patience_;
+    const std::optional<Replicas> stored = usable_replicas(preferred_, stored_, seed_);
+    if (stored && !awaits_steady_copy) co_return *stored;
+    if (const std::optional<Replicas> replicas = usable_replicas(preferred_, hopeful, seed_)) {
       for (const HolderId holder : *replicas) start(holder, now);
     } else if (now >= give_up_at && std::ranges::none_of(puts_, [](auto& put) { return put.second.is_under_way(); })) {
       throw too_few_holders();
@@ -87,7 +92,9 @@ Async<> ReplicaWriter::send(std::shared_ptr<ReplicaWriter> self, HolderId holder
   try {
     const uint64_t room_bytes = co_await self->put_(holder);
     roster.note_stored(holder, room_bytes);
-    self->stored_.push_back({holder, roster.find(holder)->group, roster.find(holder)->speed()});
+    const Roster::Member& member = *roster.find(holder);
+    self->stored_.push_back(
+        {.id = holder, .group = member.group, .speed = member.speed(), .part_time = member.is_part_time()});
     self->puts_[holder].state = Put::stored;
   } catch (const Fault& fault) {
     if (fault.reason == "disk_full") roster.note_room(holder, 0);
