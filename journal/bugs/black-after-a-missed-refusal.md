@@ -20,6 +20,6 @@ needed over 1.56 times its time, unless the holders have become faster since. In
 
 **Not taken.** To refuse it at once would also refuse, late, the frames whose forecast is too gloomy, and which now come whole and in time.
 
-**Cost.** The refusal is late, unless the limit is short. It still comes within the limit plus 200 ms. `KnownIssues.AHopelessFloorThatHasMissedItsRefusalIsRefusedLate` shows that.
+**Cost.** The refusal is late, unless the limit is short. It still comes within the limit plus 200 ms. `KnownIssues.AHopelessSketchThatHasMissedItsRefusalIsRefusedLate` shows that.
 
 **Tests.** `AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork`, `AFloorThatMissedItsRefusalIsHopelessAsAWholeThoughEachTaskWouldFit`, `AHopelessViewOfADragIsSupersededOnlyIfItsStreamHasHadAnAnswerSince`

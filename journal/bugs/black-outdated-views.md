@@ -8,4 +8,4 @@
 
 **Not tried.** Such a view could be superseded if its stream has had a picture since it arrived. Once in every limit a black one would still have to be sent, so the cause is admission's.
 
-**Test.** `KnownIssues.AnOutdatedViewWhoseFloorIsLateComesBlack`, an expected failure.
+**Test.** `KnownIssues.AnOutdatedViewWhoseSketchIsLateComesBlack`, an expected failure.

@@ -22,4 +22,4 @@ Too few floors are under way at once for the rule on [overdue floors](overload.m
 
 None ends the holes, and the rules that thin them refuse many frames that would have come whole on a fleet that users are likelier to have. All were left out.
 
-**Test.** `KnownIssues.HoldersThatAreAlwaysSlowerThanTheyReportGetEveryFloorAdmitted` is expected to fail.
+**Test.** `KnownIssues.HoldersThatAreAlwaysSlowerThanTheyReportGetEverySketchAdmitted` is expected to fail.
