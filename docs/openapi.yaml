@@ -480,7 +480,7 @@ components:
           description: >-
             Among others. 400: bad_request, bad_dataset, bad_block, bad_seq, bad_http. 401: no_token, bad_token.
             403: no_rights, bad_origin. 404: no_route.
-            409: other_content, dataset_replaced, not_ready, not_recovered, outdated. 413: too_large.
+            409: other_content, margins_differ, dataset_replaced, not_ready, not_recovered, outdated. 413: too_large.
             429: too_many_frames, too_many_calls, too_many_bytes, too_many_blocks, too_many_streams,
             too_many_connections, too_many_unread_bytes, too_slow,
             gateway_full. 503: no_time, no_live_copy, recovering, unsettled, outcome_unknown,

@@ -1,25 +1,62 @@
 """Blocks of two volumes in one timestep, as racing uploads leave them."""
 
+from pathlib import Path
+
+import numpy as np
 import pytest
 
-from harness import StartCluster, wait_for
+from catalog_records import lose_catalog
+from harness import Answer, Cluster, StartCluster, wait_for
 from test_cuts_and_surfaces import violations
 from uploads import Noise, is_saved
 
 
-class Seam(Exception):
-    """A frame differs from the reference for the voxels that were saved."""
+def frame_of(noise: Noise, gateway: int = 0, **changes: object) -> Answer:
+    transfer = {"scale": "linear", "unit_length": 1, "points": [[0, 1, 0, 0, 1], [1, 0, 0, 1, 1]]}
+    view = noise.request() | {"transfer": transfer, "full_detail": True, "limit_ms": 50_000} | changes
+
+    def answered() -> list[Answer]:
+        answer = noise.cluster.call("POST", "/v1/frames", view, gateway=gateway)
+        return [] if answer.status == 503 else [answer]
+
+    return wait_for(answered, "a frame")[0]
 
 
-@pytest.mark.xfail(strict=True, raises=Seam, reason="a block's margin is not compared with its saved neighbours")
-def test_a_timestep_of_two_uploads_is_drawn_as_it_is_read_or_not_at_all(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "region_copies=0,0,0", holders=3)
-    rivals = Noise(cluster, seed=1), Noise(cluster, seed=2)
-    if all(is_saved(rivals[block % 2].put(block)) for block in rivals[0].blocks):
-        transfer = {"scale": "linear", "unit_length": 1, "points": [[0, 1, 0, 0, 1], [1, 0, 0, 1, 1]]}
-        view = rivals[0].request() | {"transfer": transfer, "full_detail": True, "limit_ms": 50_000}
-        png = wait_for(
-            lambda: (answer := cluster.call("POST", "/v1/frames", view)).status == 200 and answer.body, "a frame"
-        )
-        if "picture.pixels" in violations(cluster, png):
-            raise Seam
+def assert_refused(answer: Answer) -> None:
+    assert answer.status == 409 and answer.json()["reason"] == "margins_differ"
+
+
+def assert_right(cluster: Cluster, answer: Answer) -> None:
+    assert answer.status == 200, answer
+    assert violations(cluster, answer.body) == []
+
+
+@pytest.mark.parametrize("then", ["nothing", "a recovery"])
+def test_a_timestep_of_two_uploads_is_drawn_as_it_is_read_or_not_at_all(start_cluster: StartCluster, then: str) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", holders=3, gateways=2)
+    rivals, pure = (Noise(cluster, seed=1), Noise(cluster, seed=2)), Noise(cluster, name="pure").put_all()
+    assert all(is_saved(rivals[block % 2].put(block, block % 2)) for block in pure.blocks)
+    if then == "a recovery":
+        lose_catalog(cluster, restart_holders=True)
+        cluster.run("recover")
+
+    for gateway in 0, 1:
+        assert_refused(frame_of(rivals[0], gateway))
+    assert_refused(frame_of(pure, colour_by="noise"))
+    assert_right(cluster, frame_of(pure))
+
+    cluster.run("derive", "--dataset", "mended", "noise")
+    assert_right(cluster, frame_of(pure, dataset="mended"))
+    for block in pure.blocks:
+        rivals[block % 2].assert_reads_back([block])
+        mended = cluster.call("GET", f"/v1/datasets/mended/timesteps/0/blocks/{block}")
+        assert mended.body == rivals[block % 2].cut(block)
+
+
+def test_a_timestep_that_a_loader_finishes_is_drawn(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(holders=3)
+    noise = Noise(cluster, side=6, name="shared")
+    assert is_saved(noise.put(127))
+    np.save(tmp_path / "noise.npy", np.random.default_rng(1).random((96,) * 3, dtype=np.float32))
+    cluster.run("ingest", "--dataset", "shared", "--block", 16, tmp_path / "noise.npy")
+    assert_right(cluster, frame_of(noise))

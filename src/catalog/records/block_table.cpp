@@ -40,6 +40,12 @@ std::shared_ptr<const std::vector<Replicas>> BlockTable::shared_replicas() const
   return {replicas_, &replicas_->whole()};
 }
 
+bool BlockTable::has_seams() const {
+  SeamSums all;
+  for (const auto& [number, seams] : *page_seams_) all += seams;
+  return shows_seams(geometry_, all);
+}
+
 bool BlockTable::continues(const BlockTable& earlier) const {
   const auto is_kept = [&](BlockId block) {
     return is_saved(replicas()[block]) && fingerprints()[block] == earlier.fingerprints()[block];
@@ -71,6 +77,7 @@ void BlockTable::merge(uint32_t page_number, const std::string& bytes, Revision 
     without_vacancies_ = std::make_shared<std::vector<Replicas>>(replicas_->size());
     std::ranges::transform(replicas_->whole(), without_vacancies_->begin(), filled);
   }
+  own(page_seams_)[page_number] = page.seams;
   own(page_revisions_)[page_number] = revision;
   revision_ = std::max(revision_, revision);
 }

@@ -42,6 +42,8 @@ class BlockTable {
   bool is_complete() const { return saved_count_ == replicas_->size(); }
   // See content_of(). Only once it is complete.
   Fingerprint content() const { return content_; }
+  // Whether it is complete, and its blocks' margins are not their neighbours' voxels.
+  bool has_seams() const;
   // Of the newest page.
   Revision revision() const { return revision_; }
 
@@ -54,6 +56,7 @@ class BlockTable {
   bool continues(const BlockTable& earlier) const;
 
  private:
+  using PageSeams = boost::container::flat_map<uint32_t, SeamSums>;
   using PageRevisions = boost::container::flat_map<uint32_t, Revision>;
 
   TimestepKey key_;
@@ -64,6 +67,7 @@ class BlockTable {
   std::shared_ptr<Paged<VoxelHash>> hashes_;
   std::shared_ptr<std::vector<Replicas>> without_vacancies_;  // While it is complete, and has some.
   std::shared_ptr<PageRevisions> page_revisions_ = std::make_shared<PageRevisions>();
+  std::shared_ptr<PageSeams> page_seams_ = std::make_shared<PageSeams>();
   BlockId saved_count_ = 0, vacant_count_ = 0;
   Fingerprint content_ = 0;
   Revision revision_ = 0;

@@ -34,6 +34,7 @@ ReplicasPage ReplicasPage::decode(const std::string& bytes, BlockId size) {
     page.hashes.resize(size);
     std::memcpy(page.hashes.data(), record.hashes().data(), record.hashes().size());
   }
+  page.seams = from_wire(record.seams());
   std::ranges::copy(record.fingerprints(), page.fingerprints.begin());
   for (int i = 0; i < record.replicas_size(); ++i) page.replicas[i / kCopies][i % kCopies] = record.replicas(i);
   return page;
@@ -44,6 +45,7 @@ std::string ReplicasPage::encode() const {
   record.mutable_fingerprints()->Add(fingerprints.begin(), fingerprints.end());
   for (const Replicas& triple : replicas) record.mutable_replicas()->Add(triple.begin(), triple.end());
   for (const VoxelHash& hash : hashes) record.mutable_hashes()->append(hash.data(), hash.size());
+  if (seams.blocks > 0) *record.mutable_seams() = to_wire(seams);
   return record.SerializeAsString();
 }
 
@@ -65,6 +67,7 @@ ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, bool 
     page.hashes[slot] = change.hash;
   }
   if (change.summary) {
+    page.seams += change.seams;
     summaries.resize(page.replicas.size() * sizeof(Summary));
     std::memcpy(summaries.data() + slot * sizeof(Summary), &*change.summary, sizeof(Summary));
   }

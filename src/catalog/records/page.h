@@ -7,6 +7,7 @@
 
 #include "common/base/fault.h"
 #include "common/protocol/catalog.pb.h"
+#include "common/protocol/seams.h"
 #include "common/protocol/voxel_hash.h"
 #include "image/score/timestep.h"
 
@@ -36,6 +37,7 @@ struct ReplicasPage {
   std::vector<Fingerprint> fingerprints;
   std::vector<Replicas> replicas;
   std::vector<VoxelHash> hashes;  // Empty if no block has one.
+  SeamSums seams;
 };
 
 // Saves a block, or moves a saved one.
@@ -49,6 +51,7 @@ struct BlockChange {
   bool is_upload = false;          // It then saves nothing in a dataset that is closed: see recovering.h.
   bool is_joint = false;           // It is made only if all that are written with it are.
   VoxelHash hash{};                // To save it.
+  SeamSums seams;                  // Likewise.
 };
 
 enum class ChangeOutcome {

@@ -230,6 +230,11 @@ struct DataService::Parts {
                                         block_table.geometry().block_count())},
                            dataset);
     }
+    if (block_table.has_seams()) {
+      throw Fault(FaultKind::conflict, "margins_differ",
+                  "timestep: its blocks' margins are not their neighbours' voxels, as when uploads of two volumes have "
+                  "met. Delete the dataset and load it again, or draw a copy that `dlvr derive` makes of it.");
+    }
     ReadyTimestep ready{.replicas = block_table.shared_replicas()};
     ready.facts = co_await facts.get(block_table);
     ready.newest_replicas = [this, key = ready.facts->key, content = ready.facts->content] {

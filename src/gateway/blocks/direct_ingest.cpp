@@ -70,6 +70,7 @@ BlockChange checked_change(const wire::StoredBlock& stored, const Geometry& geom
   BlockChange change{.block = stored.block(), .fingerprint = stored.fingerprint(), .summary = Summary()};
   std::memcpy(static_cast<void*>(&*change.summary), stored.summary().data(), sizeof(Summary));
   change.hash = voxel_hash_from_wire(stored.hash());
+  change.seams = from_wire(stored.seams());
   std::set<int> groups;
   for (int place = 0; place < kCopies; ++place) {
     const Roster::Member* member = stored.replicas(place) <= UINT16_MAX ? roster.find(stored.replicas(place)) : nullptr;

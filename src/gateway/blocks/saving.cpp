@@ -89,9 +89,12 @@ void add_cube(Context& context, const UploadTarget& target, PreparedBlocks prepa
   const auto writer =
       std::make_shared<ReplicaWriter>(context, put, voxels.size(), preferred, seed_of(target.key(), prepared.cube));
   for (const PackedBlock& packed : batch.blocks)
-    pending.push_back(
-        {{.block = packed.block, .fingerprint = packed.fingerprint, .summary = packed.summary, .hash = packed.hash},
-         writer});
+    pending.push_back({{.block = packed.block,
+                        .fingerprint = packed.fingerprint,
+                        .summary = packed.summary,
+                        .hash = packed.hash,
+                        .seams = packed.seams},
+                       writer});
 }
 
 // Gives their joint changes, once each is on three holders.

@@ -216,11 +216,13 @@ class TimestepRecovery {
   }
 
   void keep(const wire::BlockSummaries& answer, std::span<const BlockKey> asked) {
-    require_wire(answer.blocks_size() == answer.summaries_size(), "list of summaries");
+    require_wire(answer.blocks_size() == answer.summaries_size() && answer.blocks_size() == answer.seams_size(),
+                 "list of summaries");
     for (int i = 0; i < answer.blocks_size(); ++i) {
       require_wire(std::ranges::binary_search(asked, answer.blocks(i), {}, &BlockKey::block), "block");
       require_wire(answer.summaries(i).size() == sizeof(Summary), "summary");
       std::memcpy(static_cast<void*>(&summaries_[answer.blocks(i)]), answer.summaries(i).data(), sizeof(Summary));
+      seams_[answer.blocks(i)] = from_wire(answer.seams(i));
     }
   }
 
@@ -230,6 +232,7 @@ class TimestepRecovery {
     for (const FoundBlock& found : blocks) {
       changes.push_back({found.block, found.fingerprint, replicas_among(found.holders, standings), fence_round,
                          summaries_.at(found.block)});
+      changes.back().seams = seams_.at(found.block);
     }
     return changes;
   }
@@ -241,6 +244,7 @@ class TimestepRecovery {
   HolderSurvey& survey_;
   RecoveryReport& report_;
   std::map<BlockId, Summary> summaries_;
+  std::map<BlockId, SeamSums> seams_;
   std::set<BlockId> unreadable_;
 };
 

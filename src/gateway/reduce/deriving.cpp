@@ -186,12 +186,15 @@ class Deriver {
       throw Fault(fault.kind, fault.reason, "a block could not be made on three holders: " + order->problem);
     }
     const wire::Derived& made = order->made;
-    require_wire(
-        made.fingerprints_size() == std::ssize(blocks) && made.summaries().size() == sizeof(Summary) * blocks.size(),
-        "list of blocks");
+    require_wire(made.fingerprints_size() == std::ssize(blocks) && made.seams_size() == std::ssize(blocks) &&
+                     made.summaries().size() == sizeof(Summary) * blocks.size(),
+                 "list of blocks");
     std::vector<BlockChange> changes;
     for (int n = 0; n < made.fingerprints_size(); ++n) {
-      changes.push_back({.block = blocks[n], .fingerprint = made.fingerprints(n), .summary = Summary()});
+      changes.push_back({.block = blocks[n],
+                         .fingerprint = made.fingerprints(n),
+                         .summary = Summary(),
+                         .seams = from_wire(made.seams(n))});
       std::memcpy(static_cast<void*>(&*changes.back().summary), &made.summaries()[n * sizeof(Summary)],
                   sizeof(Summary));
     }

@@ -101,6 +101,7 @@ class Derivation {
       if (n + 1 == blocks_.count()) values_ = std::vector<float>();
       batch.add(block, levels);
       made.add_fingerprints(batch.blocks.back().fingerprint);
+      *made.add_seams() = to_wire(batch.blocks.back().seams);
       made.mutable_summaries()->append(reinterpret_cast<const char*>(&batch.blocks.back().summary), sizeof(Summary));
     }
     put_blocks(store_, batch.put, std::as_bytes(std::span(batch.voxels)), give_way);

@@ -3,6 +3,7 @@
 #include "common/base/fault.h"
 #include "common/node/authority_checksum.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/seams.h"
 #include "holder/store/note_file.h"
 #include "image/score/summary.h"
 
@@ -39,6 +40,7 @@ wire::BlockSummaries summarize_blocks(StorageWorkers& workers, const wire::Summa
     const Summary summary = summarize(geometry, key.block, levels);
     answer.add_blocks(key.block);
     answer.add_summaries(&summary, sizeof summary);
+    *answer.add_seams() = to_wire(seam_sums(geometry, key.block, levels));
     workers.pace();
   }
   return answer;

@@ -18,7 +18,8 @@ void BlockBatch::add(BlockId block, const IndexBox& box, std::span<const float> 
 void BlockBatch::add(BlockId block, const BlockLevels& levels) {
   VoxelHasher hasher;
   for (const Voxels& level : levels) hasher.add_level(level.values);
-  blocks.push_back({block, add_block(put, voxels, block, levels), summarize(geometry, block, levels), hasher.finish()});
+  blocks.push_back({block, add_block(put, voxels, block, levels), summarize(geometry, block, levels), hasher.finish(),
+                    seam_sums(geometry, block, levels)});
 }
 
 Fingerprint fingerprint_block(const Geometry& geometry, BlockId block, const IndexBox& box,

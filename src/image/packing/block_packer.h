@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/protocol/seams.h"
 #include "common/protocol/storage.pb.h"
 #include "common/protocol/voxel_hash.h"
 #include "common/volume/keys.h"
@@ -17,6 +18,7 @@ struct PackedBlock {
   Fingerprint fingerprint = 0;
   Summary summary;
   VoxelHash hash{};
+  SeamSums seams;
 };
 
 // Blocks of one timestep, cut into levels and summarised, as one call to a holder. Loaders and gateways both use it.

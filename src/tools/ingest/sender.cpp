@@ -27,6 +27,7 @@ wire::StoredBlock record_of(const PackedBlock& packed, const UploadBatch& batch)
   record.set_block(packed.block);
   record.set_fingerprint(packed.fingerprint);
   record.set_hash(packed.hash.data(), packed.hash.size());
+  *record.mutable_seams() = to_wire(packed.seams);
   record.set_summary(&packed.summary, sizeof packed.summary);
   record.mutable_replicas()->Assign(batch.replicas.begin(), batch.replicas.end());
   return record;

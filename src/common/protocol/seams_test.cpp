@@ -1,0 +1,71 @@
+#include "common/protocol/seams.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+#include "common/volume/cut_levels.h"
+
+namespace dlvr {
+namespace {
+
+// Its last blocks are 1, 8 and 11 voxels thick.
+const Geometry kGeometry{.shape = {33, 40, 43}, .block = 16};
+const IndexBox kWhole{{}, kGeometry.shape};
+
+std::vector<float> noise(unsigned seed) {
+  std::mt19937 random(seed);
+  std::vector<float> values(kWhole.count());
+  for (float& value : values) value = static_cast<float>(random() % 2001) - 1000.5F;
+  return values;
+}
+
+bool has_seams(const std::vector<float>& most, BlockId odd_block, const std::vector<float>& odd) {
+  SeamSums all;
+  for (BlockId block = 0; block < kGeometry.block_count(); ++block)
+    all += seam_sums(kGeometry, block, cut_levels(kGeometry, block, kWhole, block == odd_block ? odd : most));
+  return shows_seams(kGeometry, all);
+}
+
+TEST(Seams, AnyBlockOfAnotherVolumeShows) {
+  EXPECT_FALSE(has_seams(noise(1), 0, noise(1)));
+  for (BlockId block = 0; block < kGeometry.block_count(); ++block) EXPECT_TRUE(has_seams(noise(1), block, noise(2)));
+}
+
+TEST(Seams, OneVoxelOfAMarginShowsAtAFaceACornerOrOnlyInACoarseLevel) {
+  for (const Index3& voxel : {Index3{16, 3, 3}, Index3{16, 16, 16}, Index3{23, 23, 23}}) {
+    std::vector<float> odd = noise(1);
+    odd[kWhole.offset(voxel)] += 100;
+    EXPECT_TRUE(has_seams(noise(1), 0, odd));
+  }
+}
+
+TEST(Seams, AFaintVoxelCountsBesideBrightOnes) {
+  std::vector<float> most = noise(1), odd = most;
+  most[kWhole.offset({16, 3, 3})] = 1e-20F;
+  odd[kWhole.offset({16, 3, 3})] = 1.001e-20F;
+  EXPECT_TRUE(has_seams(most, 0, odd));
+}
+
+TEST(Seams, RoundingAndOtherSpellingsOfZeroOrNoDataAreNone) {
+  std::vector<float> most = noise(1);
+  for (float& value : most) value += 2000;
+  std::vector<float> odd = most;
+  for (float& value : odd) value = std::nextafter(value, 0.0F);
+  most[16] = 0.0F, odd[16] = -0.0F;
+  most[15] = NAN, odd[15] = -INFINITY;
+  EXPECT_FALSE(has_seams(most, 0, odd));
+}
+
+TEST(Seams, SomeBlocksAloneShowNone) {
+  EXPECT_FALSE(shows_seams(kGeometry, seam_sums(kGeometry, 0, cut_levels(kGeometry, 0, kWhole, noise(1)))));
+}
+
+// The catalog keeps the sums of a timestep that is half saved.
+TEST(Seams, TheSumsNeverChange) {
+  EXPECT_EQ(seam_sums(kGeometry, 13, cut_levels(kGeometry, 13, kWhole, noise(1))).sums[3], 115992205312U);
+}
+
+}  // namespace
+}  // namespace dlvr
