@@ -10,5 +10,4 @@
 
 **Test.** `test_a_reduction_does_not_wait_for_a_derivations_fetches`
 
-**Still open.** A reduction waits in the same way behind another one that fetches, such as a derivation's first pass. That is older, and was at first taken for a failure of this fix.
-A holder that takes over 30 s for it counts as having no live copy.
+A reduction [waited](reduction-waits-for-another.md) in the same way behind another one that fetches, such as a derivation's first pass. That was older, and was at first taken for a failure of this fix.

@@ -152,3 +152,20 @@ def test_a_reduction_does_not_wait_for_a_derivations_fetches(start_cluster):
             longest_s = max(longest_s, time.monotonic() - began)
             time.sleep(0.5)
     assert deriving.result()["ready"] == [0] and longest_s < 10
+
+
+def test_a_reduction_does_not_wait_for_anothers_fetches(start_cluster):
+    cluster = start_cluster(*NO_REGIONS, "--set", "holder.drawing_mb=8")
+    arrays = {name: np.random.default_rng(seed).random((128,) * 3, "f4") for seed, name in enumerate("ab")}
+    load_apart(cluster, arrays, 128)
+    cluster.down()
+    cluster.up("--link-mbit", 8)  # Each holder's two fetches take over 14 s.
+    client = dlvr.Client(cluster.gateways[0].url, cluster.run("token create", "ada").stdout.strip())
+    with ThreadPoolExecutor() as pool:
+        large = [pool.submit(dlvr.Client.local(cluster.dir).statistics, formula) for formula in ("a + b", "a * b")]
+        wait_for(lambda: all(node.metrics()["dlvr_holder_reductions"] == 2 for node in cluster.holders[:3]), "both")
+        for _ in range(2):
+            assert client.statistics("a").count == 128**3
+            assert client.statistics("a - b", box=((0, 0, 0), (8, 8, 8))).count == 8**3
+        assert not any(call.done() for call in large)
+    assert [call.result().count for call in large] == [128**3] * 2

@@ -40,7 +40,8 @@ LocalBatch::LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buff
       buffers_(buffers),
       pace_(pace),
       block_bytes_(level_bytes(plan_)),
-      blocks_per_piece_(std::clamp<size_t>(kPieceBytes / block_bytes_ / plan_.inputs, 1, kMostBlocksPerPiece)),
+      blocks_per_piece_(
+          std::clamp<size_t>(std::min(kPieceBytes, room_bytes) / block_bytes_ / plan_.inputs, 1, kMostBlocksPerPiece)),
       slabs_(slabs_for(plan_.inputs * block_bytes_, room_bytes)) {
   require_wire(std::cmp_equal(order_.fields_size(), plan_.inputs), "list of fields");
   if (!plan_.is_plain) {
@@ -76,9 +77,18 @@ void LocalBatch::require_geometry(BlockId block, const TileSet& tiles) const {
   require_wire(tiles.index().grid().voxels() == box, "geometry");
 }
 
+bool LocalBatch::needs_peers(size_t piece) const {
+  for (size_t field = 0; may_fetch() && field < keys_.size(); ++field) {
+    for (const BlockKey& key : keys_of(field, piece)) {
+      if (sources_of(field, key)) return true;
+    }
+  }
+  return false;
+}
+
 std::vector<LocalBatch::Errand> LocalBatch::errands(size_t piece) const {
   std::vector<Errand> errands;
-  for (size_t field = 0; may_fetch() && slabs_ == 1 && field < keys_.size(); ++field) {
+  for (size_t field = 0; may_fetch() && field < keys_.size(); ++field) {
     for (const BlockKey& key : keys_of(field, piece)) {
       const auto sources = sources_of(field, key);
       if (!sources) continue;
@@ -131,25 +141,19 @@ std::unique_ptr<BlockReducer> LocalBatch::take_reducer() {
   return std::make_unique<BlockReducer>(plan_);
 }
 
-void LocalBatch::reduce(size_t piece, const Fetched& fetched, const FetchTiles& fetch) {
+void LocalBatch::reduce(size_t piece, const Fetched& fetched) {
   const std::shared_ptr<ScanBuffers::ByField> buffers = buffers_.take();
   std::unique_ptr<BlockReducer> reducer = take_reducer();
   size_t index = piece * blocks_per_piece_;
   for (const BlockKey& key : keys_of(0, piece)) {
     if (is_full_) break;
     try {
-      if (slabs_ > 1) {
-        reduce_in_slabs(index++, fetch, *reducer);
-      } else {
-        reduce_block(index++, fetched, *reducer, *buffers);
-      }
+      reduce_block(index++, fetched, *reducer, *buffers);
       take_result(key.block, *reducer);
     } catch (const Fault& fault) {
       if (is_stopped_) return;
-      spdlog::debug("cannot reduce block {}: {}", key.block, fault.what());
+      note_lacking(key.block, fault);
       reducer = take_reducer();
-      const std::scoped_lock lock(mutex_);
-      reply_.add_lacking(key.block);
     }
   }
   pace_();
@@ -193,48 +197,70 @@ void LocalBatch::take_result(BlockId block, BlockReducer& reducer) {
   reply_.add_done(block);
 }
 
-void LocalBatch::reduce_in_slabs(size_t index, const FetchTiles& fetch, BlockReducer& reducer) {
-  const BlockId block = keys_[0][index].block;
+void LocalBatch::note_lacking(BlockId block, const Fault& fault) {
+  spdlog::debug("cannot reduce block {}: {}", block, fault.what());
+  const std::scoped_lock lock(mutex_);
+  reply_.add_lacking(block);
+}
+
+std::vector<TileSet> LocalBatch::read_slab(SlabScan& scan, const std::vector<bool>& chosen, const FetchTiles& fetch) {
   const Level level = plan_.box.level;
-  const Pace go_on = [this] { pace(); };
-  std::vector<std::optional<CheckedTiles>> indices(keys_.size());
-  // With nothing chosen, it gives the index.
-  const auto read = [&](size_t field, const std::vector<bool>& some) {
-    const BlockKey& key = keys_[field][index];
-    const ChooseTiles choose = [some](const TileIndex& of) {
-      return some.empty() ? of.nothing() : whole_tiles(of, some);
-    };
-    const auto sources = sources_of(field, key);
-    if (!sources) {
-      TileSet tiles = store_.open_tiles(key, level);
-      require_geometry(block, tiles);
-      store_.read_tiles(key, level, tiles.lacking(choose(tiles.index())), tiles);
-      return tiles;
-    }
-    wire::ReadTiles request;
-    *request.mutable_of() = to_wire(key.of);
-    *request.mutable_geometry() = to_wire(plan_.geometry);
-    request.set_grant(order_.fields(static_cast<int>(field)).grant());
-    Need need{brick_of(key, level), choose};
-    if (indices[field]) need.hold(*indices[field]);
-    if (!need.is_met()) need = fetch(*sources, std::move(request), need);
-    if (some.empty()) indices[field] = need.held;
-    return need.held->tiles;
+  const ChooseTiles choose = [chosen](const TileIndex& of) {
+    return chosen.empty() ? of.nothing() : whole_tiles(of, chosen);
   };
+  scan.peers_indices.resize(keys_.size());
   std::vector<TileSet> fields;
-  fields.reserve(keys_.size());
-  for (size_t field = 0; field < keys_.size(); ++field) fields.push_back(read(field, {}));
-  const std::vector<bool> chosen = reducer.choose(block, fields);
-  for (size_t slab = 0; slab < slabs_; ++slab) {
-    std::vector<bool> some(chosen.size());
-    for (size_t tile = chosen.size() * slab / slabs_; tile < chosen.size() * (slab + 1) / slabs_; ++tile)
-      some[tile] = chosen[tile];
-    for (size_t field = 0; field < fields.size(); ++field) {
-      fields[field] = read(field, some);
-      pace();
+  for (size_t field = 0; field < keys_.size(); ++field) {
+    const BlockKey& key = keys_[field][scan.piece];
+    if (const auto sources = sources_of(field, key)) {
+      wire::ReadTiles request;
+      *request.mutable_of() = to_wire(key.of);
+      *request.mutable_geometry() = to_wire(plan_.geometry);
+      request.set_grant(order_.fields(static_cast<int>(field)).grant());
+      std::optional<CheckedTiles>& index = scan.peers_indices[field];
+      Need need{brick_of(key, level), choose};
+      if (index) need.hold(*index);
+      if (!need.is_met()) need = fetch(*sources, std::move(request), need);
+      if (chosen.empty()) index = need.held;
+      fields.push_back(need.held->tiles);
+    } else {
+      TileSet& tiles = fields.emplace_back(store_.open_tiles(key, level));
+      require_geometry(key.block, tiles);
+      store_.read_tiles(key, level, tiles.lacking(choose(tiles.index())), tiles);
     }
-    reducer.reduce(block, fields, some, go_on, slab == 0, slab + 1 == slabs_);
+    pace();
   }
+  return fields;
+}
+
+void LocalBatch::reduce_slab(SlabScan& scan, const FetchTiles& fetch) {
+  const BlockId block = keys_[0][scan.piece].block;
+  std::vector<bool>& left = scan.tiles_left;
+  const bool is_first = !scan.reducer;
+  try {
+    if (is_first) {
+      scan.reducer = take_reducer();
+      left = scan.reducer->choose(block, read_slab(scan, {}, fetch));
+    }
+    std::vector<bool> slab(left.size());
+    for (size_t tile = 0, count = 0; tile < left.size() && count * slabs_ < left.size(); ++tile) {
+      if (!left[tile]) continue;
+      slab[tile] = true;
+      left[tile] = false;
+      ++count;
+    }
+    scan.is_done = std::find(left.begin(), left.end(), true) == left.end();
+    scan.reducer->reduce(
+        block, read_slab(scan, slab, fetch), slab, [this] { pace(); }, is_first, scan.is_done);
+    if (!scan.is_done) return;
+    take_result(block, *scan.reducer);
+    const std::scoped_lock lock(mutex_);
+    idle_reducers_.push_back(std::move(scan.reducer));
+  } catch (const Fault& fault) {
+    scan.is_done = true;
+    if (!is_stopped_) note_lacking(block, fault);
+  }
+  pace_();
 }
 
 void LocalBatch::pace() const {

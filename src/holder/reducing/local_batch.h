@@ -26,6 +26,15 @@ class LocalBatch {
   // Blocks until peers have met the need, or throws a Fault.
   using FetchTiles = std::function<Need(std::vector<const wire::Source*>, wire::ReadTiles, Need)>;
 
+  // How far a block that is read in slabs has come. It holds no voxels.
+  struct SlabScan {
+    size_t piece = 0;
+    std::unique_ptr<BlockReducer> reducer;
+    std::vector<std::optional<CheckedTiles>> peers_indices;  // By field.
+    std::vector<bool> tiles_left;
+    bool is_done = false;
+  };
+
   // Throws a Fault if the message is malformed.
   LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buffers, const Pace& pace, size_t room_bytes);
 
@@ -33,16 +42,19 @@ class LocalBatch {
   size_t block_bytes() const { return block_bytes_; }
   size_t piece_bytes() const { return blocks_per_piece_ * plan_.inputs * block_bytes_ / ((slabs_ + 1) / 2); }
   bool may_fetch() const { return !sources_.empty(); }
+  bool needs_peers(size_t piece) const;
+  bool is_in_slabs() const { return slabs_ > 1; }
   // Whether finish() is quick enough for the loop.
   bool is_small() const;
 
-  // None if blocks are read in slabs: reduce() then fetches those.
   std::vector<Errand> errands(size_t piece) const;
   wire::ReadBlocks request_for(const Errand& errand) const;
   // Throws a Fault unless a peer's answer has some of the blocks, and nothing wrong.
   Fetched check_copies(const Errand& errand, const Parcel<wire::BlockCopies>& copies) const;
 
-  void reduce(size_t piece, const Fetched& fetched, const FetchTiles& fetch);
+  void reduce(size_t piece, const Fetched& fetched);
+  // In its place, and with no errands, if it is in slabs. A piece is then one block.
+  void reduce_slab(SlabScan& scan, const FetchTiles& fetch);
   Parcel<wire::Reduced> finish();
 
   static Fault stopped() { return {FaultKind::unavailable, "stopped", "the gateway no longer wants this"}; }
@@ -59,7 +71,9 @@ class LocalBatch {
   // Nothing if the holder is to read its own copy.
   std::optional<std::vector<const wire::Source*>> sources_of(size_t field, const BlockKey& key) const;
   void require_geometry(BlockId block, const TileSet& tiles) const;
-  void reduce_in_slabs(size_t index, const FetchTiles& fetch, BlockReducer& reducer);
+  void note_lacking(BlockId block, const Fault& fault);
+  // With nothing chosen, it gives the indices.
+  std::vector<TileSet> read_slab(SlabScan& scan, const std::vector<bool>& chosen, const FetchTiles& fetch);
   void pace() const;
 
   const wire::ReduceBlocks order_;

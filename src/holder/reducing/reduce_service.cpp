@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr unsigned kMostThreads = 16;
+constexpr size_t kSlabsAtOnce = 2;  // They fill the room.
 
 constexpr Duration kLongestKept = 10min, kTidyPeriod = 2s;
 
@@ -37,7 +38,7 @@ Pace below_drawing(bool yields, Pace pace) {
 ReduceService::ReduceService(Node& node, Store& store, Pace pace, std::function<double()> cores)
     : node_(node),
       store_(store),
-      computing_(working_bytes(node.config())),
+      room_bytes_(working_bytes(node.config()) / 2),
       pace_(below_drawing(node.config().holder.yields, std::move(pace))),
       cores_(std::move(cores)) {
   Router& router = node.router();
@@ -50,8 +51,9 @@ ReduceService::ReduceService(Node& node, Store& store, Pace pace, std::function<
     co_return Parcel<wire::Reduced>{{}, entries_.extract(found).mapped().kept};
   };
   router.serve<wire::CollectTotals, wire::Reduced>(Role::gateway, collect, Lane::bulk);
-  router.on<wire::StopReducing>(
-      Role::gateway, [this](const Incoming<wire::StopReducing>& in) { drop({in.from.get(), in.message.id()}); });
+  router.on<wire::StopReducing>(Role::gateway, [this](const Incoming<wire::StopReducing>& in) {
+    drop({in.from.get(), in.message.id()});
+  });
   node.metrics().gauge("dlvr_holder_reductions", "Batches of blocks that are being reduced.",
                        [this] { return entries_.size(); });
 }
@@ -59,14 +61,14 @@ ReduceService::ReduceService(Node& node, Store& store, Pace pace, std::function<
 Async<Parcel<wire::Reduced>> ReduceService::reduce(Incoming<wire::ReduceBlocks> call) {
   const Time deadline = Clock::now() + std::chrono::milliseconds(call.message.time_ms());
   const Name name{call.from.get(), call.message.id()};
-  const auto batch =
-      std::make_shared<LocalBatch>(std::move(call.message), store_, buffers_, pace_, working_bytes(node_.config()));
+  const auto batch = std::make_shared<LocalBatch>(std::move(call.message), store_, buffers_, pace_, room_bytes_);
   drop(name);
   entries_[name] = {call.from, batch};
   if (!threads_) threads_.emplace(std::min(usable_cores(), kMostThreads));
   if (!std::exchange(is_tidying_, true)) spawn(node_.loop(), tidy_while_busy());
 
-  const size_t width = static_cast<size_t>(std::ceil(cores_())) + (batch->may_fetch() ? 2 : 0);
+  const size_t width =
+      batch->is_in_slabs() ? kSlabsAtOnce : static_cast<size_t>(std::ceil(cores_())) + (batch->may_fetch() ? 2 : 0);
   const std::function take_piece = [&](size_t piece) { return reduce_piece(batch, piece, deadline); };
   co_await for_each_index(batch->pieces(), width, take_piece);
   const auto finish = [&] { return batch->finish(); };
@@ -86,12 +88,32 @@ Async<Parcel<wire::Reduced>> ReduceService::reduce(Incoming<wire::ReduceBlocks> 
 }
 
 Async<> ReduceService::reduce_piece(std::shared_ptr<LocalBatch> batch, size_t piece, Time deadline) {
-  const auto is_wanted = [&] {
+  const std::function<bool()> is_wanted = [&] {
     return !batch->is_stopped() && (piece == 0 || (Clock::now() < deadline && !batch->is_full()));
   };
   if (!is_wanted()) co_return;
-  const std::shared_ptr<void> working_room = co_await computing_.take(batch->piece_bytes());
+  const bool needs_peers = batch->needs_peers(piece);
+  MemoryLimiter& memory = needs_peers ? with_peers_ : alone_;
+  std::shared_ptr<void> room = co_await memory.take(batch->piece_bytes());
   if (!is_wanted()) co_return;
+  if (!batch->is_in_slabs()) co_return co_await reduce_whole(batch, piece, is_wanted);
+
+  if (needs_peers && !waiting_threads_) waiting_threads_.emplace(kSlabsAtOnce);
+  asio::thread_pool& threads = needs_peers ? *waiting_threads_ : *threads_;
+  const LocalBatch::FetchTiles fetch_slab = [&](auto... what) {
+    return asio::co_spawn(node_.loop(), fetch_tiles(batch, std::move(what)...), asio::use_future).get();
+  };
+  LocalBatch::SlabScan scan{piece};
+  const auto work = [&] { batch->reduce_slab(scan, fetch_slab); };
+  while (!batch->is_stopped()) {
+    co_await run_on(threads, work);
+    if (scan.is_done) break;
+    room.reset();  // Other batches have a turn.
+    room = co_await memory.take(batch->piece_bytes());
+  }
+}
+
+Async<> ReduceService::reduce_whole(std::shared_ptr<LocalBatch> batch, size_t piece, std::function<bool()> is_wanted) {
   LocalBatch::Fetched fetched;
   std::shared_ptr<void> room;
   if (const std::vector<LocalBatch::Errand> errands = batch->errands(piece); !errands.empty()) {
@@ -102,10 +124,7 @@ Async<> ReduceService::reduce_piece(std::shared_ptr<LocalBatch> batch, size_t pi
     const std::function run_errand = [&](size_t n) { return fetch(batch, errands[n], fetched); };
     co_await for_each_index(errands.size(), kMostThreads, run_errand);
   }
-  const LocalBatch::FetchTiles fetch_slab = [&](auto... what) {
-    return asio::co_spawn(node_.loop(), fetch_tiles(batch, std::move(what)...), asio::use_future).get();
-  };
-  const auto work = [&] { batch->reduce(piece, std::exchange(fetched, {}), fetch_slab); };
+  const auto work = [&] { batch->reduce(piece, std::exchange(fetched, {})); };
   co_await run_on(*threads_, work);
 }
 

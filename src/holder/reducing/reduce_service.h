@@ -29,6 +29,7 @@ class ReduceService {
 
   Async<Parcel<wire::Reduced>> reduce(Incoming<wire::ReduceBlocks> call);
   Async<> reduce_piece(std::shared_ptr<LocalBatch> batch, size_t piece, Time deadline);
+  Async<> reduce_whole(std::shared_ptr<LocalBatch> batch, size_t piece, std::function<bool()> is_wanted);
   Async<> fetch(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand, LocalBatch::Fetched& fetched);
   Async<LocalBatch::Fetched> fetch_from(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand,
                                         size_t source, std::shared_ptr<Asked> asked);
@@ -40,15 +41,17 @@ class ReduceService {
 
   Node& node_;
   Store& store_;
-  MemoryLimiter computing_;
+  // A piece that waits for peers takes neither room nor a thread from those that need none.
+  const size_t room_bytes_;
+  MemoryLimiter alone_{room_bytes_}, with_peers_{room_bytes_};
   const Pace pace_;
   const std::function<double()> cores_;
   std::map<Name, Entry> entries_;
   bool is_tidying_ = false;
   ScanBuffers buffers_;
   MemoryLimiter fetching_{256 << 20};
-  std::map<std::string, Time> passed_over_;   // Peers, by name.
-  std::optional<asio::thread_pool> threads_;  // Most holders never need them.
+  std::map<std::string, Time> passed_over_;                     // Peers, by name.
+  std::optional<asio::thread_pool> threads_, waiting_threads_;  // Most holders never need them.
 };
 
 }  // namespace dlvr
