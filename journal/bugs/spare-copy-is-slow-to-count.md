@@ -6,6 +6,6 @@
 
 **Cause.** Reads go only to the copies on record, so they wait for repair. That it took so long is probably due to repair's rest after its tries at the damaged sources, which was not traced.
 
-**Still open.** Nothing is lost, and no cure has been tried.
+**Fix.** [Reads ask the other holders](spare-copy-was-not-read.md).
 
-**Test.** None.
+**Test.** `test_spare_copies.py`.

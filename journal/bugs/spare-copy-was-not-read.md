@@ -7,7 +7,7 @@
 **Cause.** Reads asked only the holders on record. So they waited for an audit, a turn of the director and a commit, which a slow catalog or the rest after a failed copy can put off.
 Which step took the 12 s is not known: 15 more runs all passed.
 
-**Fix.** Before a read of a block or box says `no_live_copy`, it asks the other live holders, and reads from those that have the block. That needs neither the director nor the catalog. Frames and reductions still wait for repair.
+**Fix.** Before a read of a block or box says `no_live_copy`, it asks the other live holders, and reads from those that have the block. That needs neither the director nor the catalog. [Reductions](spare-copy-was-not-reduced.md) followed.
 
 **Cost.** Such a read sends each holder one small call, and waits up to 1 s for one that has stalled. Any holder can then offer the block: a whole one is checked, a box is not.
 

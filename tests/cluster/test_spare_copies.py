@@ -1,19 +1,24 @@
-"""A copy that is not on record serves reads when those on record cannot."""
+"""A copy that is not on record serves reads and reductions when those on record cannot."""
 
 from __future__ import annotations
 
 import shutil
 
+import pytest
+
+import dlvr
 from harness import StartCluster, wait_for
 from uploads import Noise, block_bytes_on
 
 
-def test_a_block_is_read_from_its_spare_copy_without_repair(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=4)
+@pytest.fixture(scope="module")
+def noise(start_module_cluster: StartCluster) -> Noise:
+    """Its homes are down. Most holders run on, so that the gateway keeps its lease without the catalog."""
+    cluster = start_module_cluster("--set", "region_copies=0,0,0", holders=9)
     noise = Noise(cluster, side=1).put_all()
     noise.assert_reads_back()
     homes = noise.holders(0)
-    [spare] = set(cluster.holders) - set(homes)
+    spare = next(holder for holder in cluster.holders if holder not in homes)
     for node in *cluster.catalog, *homes, spare:  # So nothing can record the spare copy, or drop it.
         node.kill()
     for pack in homes[0].dir.rglob("*.blocks"):
@@ -25,4 +30,23 @@ def test_a_block_is_read_from_its_spare_copy_without_repair(start_cluster: Start
     spare.restart()
     wait_for(lambda: block_bytes_on(spare) > 0, "the spare copy")
     wait_for(lambda: noise.get(0).body == noise.cut(0), "the block", 30)
-    assert cluster.call("GET", "/v1/datasets/noise/timesteps/0/voxels").body.endswith(noise.cut(0))
+    return noise
+
+
+def test_a_block_is_read_from_its_spare_copy_without_repair(noise: Noise) -> None:
+    assert noise.get(0).body == noise.cut(0)
+    assert noise.cluster.call("GET", "/v1/datasets/noise/timesteps/0/voxels").body.endswith(noise.cut(0))
+
+
+def test_a_block_is_reduced_from_its_spare_copy_without_repair(noise: Noise) -> None:
+    assert dlvr.Client.local(noise.cluster.dir).statistics("noise", timestep=0).count == noise.block**3
+
+
+class Hole(Exception):
+    """A frame lacks a block."""
+
+
+@pytest.mark.xfail(strict=True, raises=Hole, reason="frames are planned only on the copies on record")
+def test_a_block_is_drawn_from_its_spare_copy_without_repair(noise: Noise) -> None:
+    if not noise.draws_whole():
+        raise Hole

@@ -108,32 +108,47 @@ Fault no_live_copy(BlockId block, const std::string& problem, Freshness places) 
   return places == Freshness::current ? fault : from_memory(fault);
 }
 
-Async<std::optional<Replicas>> find_spares(Context& context, Geometry geometry, BlockKey key, Replicas homes) {
+Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry,
+                                                            wire::BlockSet blocks) {
   struct Search {
     static Async<> ask(std::shared_ptr<Search> self, Roster& roster, HolderId holder, Geometry geometry) {
-      const std::set<BlockId> lacking = co_await roster.lacking(holder, geometry, self->block);
-      if (lacking.empty()) self->found.push_back(holder);
+      const std::set<BlockId> lacking = co_await roster.lacking(holder, geometry, self->blocks);
+      for (const BlockId block : self->blocks.blocks()) {
+        if (!lacking.contains(block)) self->found[block].push_back(holder);
+      }
       if (--self->unanswered == 0) self->ended.notify_all();
     }
 
-    wire::BlockSet block;
-    std::vector<HolderId> found;
+    wire::BlockSet blocks;
+    std::map<BlockId, std::vector<HolderId>> found;
     size_t unanswered = 0;
     Signal ended;
   };
   const auto search = std::make_shared<Search>();
-  add_key(search->block, key);
+  search->blocks = std::move(blocks);
   for (const auto& [id, member] : context.roster.members()) {
-    if (!member.is_live() || is_home(homes, id)) continue;
+    if (!member.is_live()) continue;
     ++search->unanswered;
     spawn(context.node.loop(), Search::ask(search, context.roster, id, geometry));
   }
   if (search->unanswered > 0) co_await search->ended.wait(Clock::now() + kSparesPatience);
-  if (search->found.empty()) co_return std::nullopt;
-  Replicas spares;
-  search->found.resize(kCopies, kNoHolder);
-  std::ranges::copy(search->found, spares.begin());
-  co_return spares;
+  co_return search->found;
+}
+
+Async<std::optional<Replicas>> find_spares(Context& context, Geometry geometry, BlockKey key, Replicas homes) {
+  wire::BlockSet block;
+  add_key(block, key);
+  auto found = co_await find_copies(context, geometry, block);
+  std::vector<HolderId>& holders = found[key.block];
+  std::erase_if(holders, [&](HolderId holder) { return is_home(homes, holder); });
+  if (holders.empty()) co_return std::nullopt;
+  co_return first_three(holders);
+}
+
+Replicas first_three(std::span<const HolderId> holders) {
+  Replicas replicas{kNoHolder, kNoHolder, kNoHolder};
+  std::ranges::copy(holders.first(std::min(holders.size(), replicas.size())), replicas.begin());
+  return replicas;
 }
 
 Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {

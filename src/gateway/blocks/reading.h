@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,12 @@ namespace dlvr {
 
 // A block may have moved from the places that are only remembered, so those prove nothing.
 Fault no_live_copy(BlockId block, const std::string& problem, Freshness places);
+
+// The live holders that soon say they have each of these blocks, on record or not.
+Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry, wire::BlockSet blocks);
+
+// With kNoHolder for any that lack.
+Replicas first_three(std::span<const HolderId> holders);
 
 // Up to three other holders that say they have the block, and then kNoHolder. Repair may have yet to record their
 // copies. Nothing if none says so soon.

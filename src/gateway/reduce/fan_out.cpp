@@ -5,10 +5,12 @@
 
 #include <deque>
 
+#include "common/net/parallel.h"
 #include "common/net/time_slice.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "gateway/blocks/bulk_threads.h"
+#include "gateway/blocks/reading.h"
 #include "gateway/blocks/upload_target.h"
 #include "gateway/reduce/dealer.h"
 
@@ -17,8 +19,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTick = 20ms, kRetryPause = 250ms;
-constexpr size_t kMostBlocksOnLoop = 2048;
+constexpr Duration kTick = 20ms, kRetryPause = 250ms, kSearchPause = 2s;
+constexpr size_t kMostBlocksOnLoop = 2048, kMostBlocksSought = 512;
 
 // A batch lasts many round trips, and so long that its result takes only a small share of either link.
 constexpr Duration kShortestTime = 500ms, kLongestTime = 30s;
@@ -76,16 +78,24 @@ Async<> ask(Roster& roster, std::shared_ptr<Mailbox> mailbox, RoomForResult room
   mailbox->post(std::move(arrival));
 }
 
-bool holds(const BlockTable& table, BlockId block, HolderId holder) {
-  return std::ranges::find(table.replicas()[block], holder) != table.replicas()[block].end();
-}
+// Where a field's blocks lie.
+struct Places {
+  Replicas of(BlockId block) const {
+    const auto copies = found.find(block);
+    return copies == found.end() ? table.replicas()[block] : first_three(copies->second);
+  }
+  bool has(BlockId block, HolderId holder) const { return std::ranges::count(of(block), holder) > 0; }
 
-Homes homes_of(std::span<const BlockTable> tables, BlockId block) {
+  BlockTable table;
+  std::map<BlockId, std::vector<HolderId>> found;  // By asking, for blocks that those on record did not give.
+};
+
+Homes homes_of(std::span<const Places> fields, BlockId block) {
   static_assert(Homes::kNobody == kNoHolder);
-  Homes homes{tables[0].replicas()[block]};
+  Homes homes{fields[0].of(block)};
   std::ranges::sort(homes.holders);
   for (int place = 0; place < kCopies; ++place) {
-    for (const BlockTable& table : tables) homes.fetches[place] += holds(table, block, homes.holders[place]) ? 0 : 1;
+    for (const Places& places : fields) homes.fetches[place] += places.has(block, homes.holders[place]) ? 0 : 1;
   }
   return homes;
 }
@@ -95,16 +105,16 @@ size_t level_bytes(const FanOut& job) {
   return sizeof(float) * edge * edge * edge * job.datasets.size();
 }
 
-// One try at some blocks, with their places as they were on record at its start.
+// One try at some blocks, with their places as they were known at its start.
 class Round {
  public:
-  Round(Context& context, const FanOut& job, std::vector<BlockTable> tables)
-      : context_(context), job_(job), tables_(std::move(tables)) {}
+  Round(Context& context, const FanOut& job, std::span<const Places> fields)
+      : context_(context), job_(job), fields_(fields) {}
 
   // Gives those that are left.
   Async<std::vector<BlockId>> run(std::span<const BlockId> blocks) {
     const auto prepare = [&] {
-      dealer_ = std::make_unique<Dealer>(blocks, std::bind_front(homes_of, std::span(tables_)), level_bytes(job_),
+      dealer_ = std::make_unique<Dealer>(blocks, std::bind_front(homes_of, fields_), level_bytes(job_),
                                          std::bind_front(&Round::standing_of, this));
       holders_ = dealer_->holders();
     };
@@ -202,21 +212,22 @@ class Round {
     order.set_id(mailbox_->wanted[holder] = ++last_id);
     order.set_time_ms(time / 1ms);
     *order.mutable_reduction() = job_.reduction;
-    for (const BlockTable& table : tables_) describe(table, blocks, holder, *order.add_fields());
+    for (const Places& places : fields_) describe(places, blocks, holder, *order.add_fields());
     // Each of a holder's threads may begin a block at the last moment.
     const Duration patience = time + transfer_time(level_bytes(job_));
     spawn(context_.node.loop(), ask(context_.roster, mailbox_, job_.room, holder, std::move(order), patience));
   }
 
-  void describe(const BlockTable& table, std::span<const BlockId> blocks, HolderId holder, wire::FieldBlocks& field) {
+  void describe(const Places& places, std::span<const BlockId> blocks, HolderId holder, wire::FieldBlocks& field) {
+    const BlockTable& table = places.table;
     std::map<Replicas, wire::SourcedBlocks*> sets;
     for (const BlockId block : blocks) {
       add_key(*field.mutable_blocks(), table.key_of(block));
-      if (holds(table, block, holder)) continue;
-      wire::SourcedBlocks*& set = sets[table.replicas()[block]];
+      if (places.has(block, holder)) continue;
+      wire::SourcedBlocks*& set = sets[places.of(block)];
       if (set == nullptr) {
         set = field.add_elsewhere();
-        for (const HolderId peer : by_lot(table.replicas()[block], block)) {
+        for (const HolderId peer : by_lot(places.of(block), block)) {
           if (standing_of(peer).is_live) *set->add_sources() = context_.roster.source(peer);
         }
       }
@@ -245,19 +256,33 @@ class Round {
 
   Context& context_;
   const FanOut& job_;
-  const std::vector<BlockTable> tables_;
+  const std::span<const Places> fields_;
   const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   std::unique_ptr<Dealer> dealer_;
   std::vector<HolderId> holders_;
   double result_bytes_ = 0;  // Of the latest.
 };
 
-Async<std::vector<BlockTable>> tables_of(Context& context, const FanOut& job) {
-  std::vector<BlockTable> tables;
-  tables.reserve(job.datasets.size());
-  for (const DatasetPtr& dataset : job.datasets)
-    tables.push_back(co_await saved_timestep(context, dataset, job.timestep));
-  co_return tables;
+Async<> look_up(Context& context, const FanOut& job, std::vector<Places>& fields) {
+  for (size_t field = 0; field < job.datasets.size(); ++field) {
+    const BlockTable table = co_await saved_timestep(context, job.datasets[field], job.timestep);
+    if (field == fields.size()) fields.push_back({table});
+    if (std::exchange(fields[field].table, table).content() != table.content())
+      throw Fault(FaultKind::conflict, "dataset_replaced", "the timestep has been saved anew in the meantime");
+  }
+}
+
+// Asks all holders for the first of these blocks. Gives whether each has a live copy in every field.
+Async<bool> search(Context& context, std::span<const BlockId> blocks, std::vector<Places>& fields) {
+  blocks = blocks.first(std::min(blocks.size(), kMostBlocksSought));
+  const std::function search_field = [&](size_t field) -> Async<> {
+    Places& places = fields[field];
+    wire::BlockSet keys;
+    for (const BlockId block : blocks) add_key(keys, places.table.key_of(block));
+    places.found = co_await find_copies(context, places.table.geometry(), keys);
+  };
+  co_await for_each_index(fields.size(), fields.size(), search_field);
+  co_return std::ranges::all_of(fields, [&](const Places& places) { return places.found.size() == blocks.size(); });
 }
 
 }  // namespace
@@ -278,22 +303,23 @@ Async<BlockTable> saved_timestep(Context& context, DatasetPtr dataset, uint32_t 
   }
 }
 
-Async<std::vector<BlockId>> fan_out(Context& context, const FanOut& job) {
+Async<LeftBlocks> fan_out(Context& context, const FanOut& job) {
   std::vector<BlockId> left = job.blocks;
-  std::vector<Fingerprint> contents;
+  std::vector<Places> fields;
+  bool have_copies = false;
   Freshness places = Freshness::from_memory;
-  for (Time give_up = Time::max();;) {
-    std::vector<BlockTable> tables = co_await tables_of(context, job);
-    for (size_t field = 0; field < tables.size(); ++field) {
-      if (field == contents.size()) contents.push_back(tables[field].content());
-      if (contents[field] != tables[field].content())
-        throw Fault(FaultKind::conflict, "dataset_replaced", "the timestep has been saved anew in the meantime");
-    }
+  for (Time give_up = Time::max(), next_search;;) {
+    co_await look_up(context, job, fields);
     const size_t before = left.size();
-    Round round(context, job, std::move(tables));
+    Round round(context, job, fields);
     left = co_await round.run(left);
     if (left.size() < before || give_up == Time::max()) give_up = Clock::now() + job.patience;
-    if (left.empty() || (Clock::now() > give_up && places == Freshness::current)) co_return left;
+    if (left.empty() || (Clock::now() > give_up && places == Freshness::current)) break;
+    if (left.size() < before || Clock::now() >= next_search) {
+      have_copies = co_await search(context, left, fields);
+      const bool is_first = std::exchange(next_search, Clock::now() + kSearchPause) == Time();
+      if (is_first || left.size() < before) continue;
+    }
     // Holders may come back, and repair may have moved the blocks.
     co_await job.tick(job.blocks.size() - left.size());
     co_await sleep_for(kRetryPause);
@@ -302,6 +328,7 @@ Async<std::vector<BlockId>> fan_out(Context& context, const FanOut& job) {
       throw from_memory({FaultKind::unavailable, "no_live_copy", "some blocks have no live copy"});
     }
   }
+  co_return LeftBlocks{std::move(left), have_copies};
 }
 
 }  // namespace dlvr

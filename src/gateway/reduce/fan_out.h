@@ -24,7 +24,13 @@ struct FanOut {
 // Throws a Fault if it is not wholly saved, or the dataset has been deleted.
 Async<BlockTable> saved_timestep(Context& context, DatasetPtr dataset, uint32_t timestep);
 
-// Gives the blocks that no holder could do. Throws likewise.
-Async<std::vector<BlockId>> fan_out(Context& context, const FanOut& job);
+// Those that no holder could do.
+struct LeftBlocks {
+  std::vector<BlockId> blocks;
+  bool have_copies = false;  // On holders that are up.
+};
+
+// Throws likewise.
+Async<LeftBlocks> fan_out(Context& context, const FanOut& job);
 
 }  // namespace dlvr

@@ -32,7 +32,13 @@ Async<std::invoke_result_t<Work>> off_loop_if_large(size_t size, Work work) {
   co_return co_await run_on(bulk_threads(), work);
 }
 
-Fault no_live_copy(uint32_t timestep, std::span<const BlockId> blocks) {
+Fault not_reduced(uint32_t timestep, const LeftBlocks& left) {
+  const std::span blocks(left.blocks);
+  if (left.have_copies) {
+    return {FaultKind::unavailable, "holder_busy",
+            fmt::format("timestep {} has {} blocks that their holders did not reduce in time, though they are up",
+                        timestep, blocks.size())};
+  }
   constexpr size_t kMostNamed = 8;
   return {FaultKind::unavailable, "no_live_copy",
           fmt::format("timestep {} has {} blocks with no live copy ({}{}): allow_missing gives a result without them",
@@ -288,9 +294,9 @@ class Reducer {
       return hooks_.tick((passes_done_ + share) / static_cast<double>(passes_));
     };
     co_await job.tick(0);
-    const std::vector<BlockId> left = co_await fan_out(context_, job);
-    if (!left.empty() && !request_.allows_missing) throw no_live_copy(timestep, left);
-    missing.insert(missing.end(), left.begin(), left.end());
+    const LeftBlocks left = co_await fan_out(context_, job);
+    if (!left.blocks.empty() && !request_.allows_missing) throw not_reduced(timestep, left);
+    missing.insert(missing.end(), left.blocks.begin(), left.blocks.end());
     // What has been deleted meanwhile is not shown.
     for (const DatasetPtr& dataset : datasets_)
       co_await find_same_dataset(context_, dataset->description.name, dataset->id, timestep);
