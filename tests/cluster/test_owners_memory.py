@@ -17,7 +17,7 @@ import dlvr
 from harness import afresh, manifest_of, wait_for
 from node_protocol import CALL, call, connect, field
 from test_reduction_memory import NO_REGIONS, peak_mb
-from uploads import in_parallel, status_of
+from uploads import in_parallel, meanwhile, status_of
 
 BLOCK_MB = 66
 DIGESTS, LISTED = 7, 8  # Fields of wire::Inventory.
@@ -78,7 +78,7 @@ def test_a_reduction_fetches_in_slabs(cluster, arrays):
 
 
 def test_a_derivation_fetches_in_slabs(cluster, arrays):
-    with growth_below(4 * BLOCK_MB, cluster.holders):
+    with growth_below(3 * BLOCK_MB, cluster.holders):
         dlvr.Client.local(cluster.dir).derive("product", "a * b * c")
     made = np.frombuffer(cluster.call("GET", "/v1/datasets/product/timesteps/0/blocks/0").body, "f4")
     assert np.allclose(made, (arrays["a"] * arrays["b"] * arrays["c"]).ravel(), rtol=1e-6, atol=0)
@@ -166,6 +166,34 @@ def test_a_reduction_does_not_wait_for_anothers_fetches(start_cluster):
         wait_for(lambda: all(node.metrics()["dlvr_holder_reductions"] == 2 for node in cluster.holders[:3]), "both")
         for _ in range(2):
             assert client.statistics("a").count == 128**3
-            assert client.statistics("a - b", box=((0, 0, 0), (8, 8, 8))).count == 8**3
+            assert client.statistics("a - b", low=(0, 0, 0), high=(8, 8, 8)).count == 8**3
         assert not any(call.done() for call in large)
     assert [call.result().count for call in large] == [128**3] * 2
+
+
+def test_all_kinds_of_work_at_once_keep_to_the_least_memory(start_cluster):
+    cluster = start_cluster(*NO_REGIONS, holders=3)
+    small, client = cluster.holders[0], dlvr.Client.local(cluster.dir)
+    values = np.random.default_rng(1).standard_normal((256, 256, 768), "f4")
+    client.upload("a", values, block=256)
+    kept = set(small.dir.rglob("*.blocks"))
+    client.upload("lost", values, block=256)
+    small.kill()
+    for pack in set(small.dir.rglob("*.blocks")) - kept:
+        pack.unlink()
+    small.config_file.with_suffix(".limits").write_text('memory = "500MB"\nbandwidth = "150Mbit"')
+    small.restart()
+    cluster.wait_until_serving()
+    view = {"dataset": "a", "width": 128, "height": 128, "limit_ms": 50_000, "full_detail": True}
+
+    def read(turn):
+        assert cluster.call("GET", f"/v1/datasets/a/timesteps/0/blocks/{turn % 3}").status == 200
+
+    with (
+        meanwhile(lambda _: cluster.call("POST", "/v1/frames", afresh(view))),
+        meanwhile(lambda _: client.statistics("a")),
+        meanwhile(read),
+    ):
+        client.derive("twice", "2 * a")
+        wait_for(lambda: len(list(small.dir.rglob("*.blocks"))) == 9, "the repair")
+    assert peak_mb(small) + BLOCK_MB < 500e6 / 2**20  # A frame may also have a block of colours.

@@ -13,12 +13,12 @@ static_assert(std::endian::native == std::endian::little, "voxels and headers ar
 
 Fingerprint fingerprint_of(const LevelChecksums& checksums) { return checksum(std::as_bytes(std::span(checksums))); }
 
-Fingerprint add_block(wire::PutBlocks& batch, std::string& voxels, BlockId block, const BlockLevels& levels) {
+Fingerprint add_block(wire::PutBlocks& batch, std::string& voxels, BlockId block, BlockLevels levels) {
   wire::BlockCopy& copy = *batch.add_copies();
   copy.set_block(block);
-  for (const Voxels& level : levels) {
+  for (Voxels& level : levels) {
     const size_t start = voxels.size();
-    copy.add_checksums(encode_level(level.box, level.values, voxels));
+    copy.add_checksums(encode_level(level.box, level.values, voxels, [&] { level.values = std::vector<float>(); }));
     copy.add_coded_bytes(voxels.size() - start);
   }
   return fingerprint_of(checksums_from_wire(copy.checksums()));

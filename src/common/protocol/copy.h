@@ -30,7 +30,7 @@ constexpr uint64_t digest_term(BlockId block, Fingerprint fingerprint) {
 }
 
 // Adds a block to a batch, and its coded levels to `voxels`, the batch's attachment. The caller sets the other fields.
-Fingerprint add_block(wire::PutBlocks& batch, std::string& voxels, BlockId block, const BlockLevels& levels);
+Fingerprint add_block(wire::PutBlocks& batch, std::string& voxels, BlockId block, BlockLevels levels);
 
 // Throws a Fault unless there are four.
 LevelChecksums checksums_from_wire(const google::protobuf::RepeatedField<uint64_t>& checksums);

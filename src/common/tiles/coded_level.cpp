@@ -19,7 +19,8 @@ IndexBox within_reach(IndexBox part, const IndexBox& whole) {
 
 }  // namespace
 
-uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::string& out) {
+uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::string& out,
+                      const std::function<void()>& on_read) {
   DLVR_CHECK(std::ssize(values) == box.count());
   const uint64_t raw_checksum = checksum(std::as_bytes(values));
   const TileGrid grid(box);
@@ -45,6 +46,7 @@ uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::s
       start += size;
     }
   }
+  if (on_read) on_read();
   const TileIndex index(box, raw_checksum, std::move(entries));
   if (const size_t size = out.size() + index.coded_bytes(); size > out.capacity()) reserve_huge(out, size);
   index.append_to(out);

@@ -1,6 +1,7 @@
 // A whole level as it is stored and sent: an index, and then its tiles' sections. See docs/internals/tiles.md.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 
@@ -9,7 +10,9 @@
 namespace dlvr {
 
 // Appends the coded level, and returns the checksum of its floats.
-uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::string& out);
+// It calls `on_read` once it needs the values no more, before `out` grows.
+uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::string& out,
+                      const std::function<void()>& on_read = {});
 
 // Throws a Fault, "bad_checksum", unless the index and every tile match their checksums.
 void check_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded);

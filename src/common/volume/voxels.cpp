@@ -49,7 +49,7 @@ Voxels crop(const Geometry& geometry, BlockId block, Level level, const IndexBox
 BlockLevels make_levels(const Geometry& geometry, BlockId block, std::span<const float> upload) {
   const IndexBox box = geometry.voxels_of(IndexBox::of(geometry.block_at(block)), 0, kUploadMargin);
   DLVR_CHECK(std::ssize(upload) == box.count());
-  BlockLevels levels{crop(geometry, block, 0, box, upload)};
+  BlockLevels levels;
   Sums sums = halve(box, [&](int64_t n, double& total, uint16_t& count) {
     const bool finite = std::isfinite(upload[n]);
     total += finite ? upload[n] : 0;
@@ -64,6 +64,7 @@ BlockLevels make_levels(const Geometry& geometry, BlockId block, std::span<const
       count += sums.count[n];
     });
   }
+  levels[0] = crop(geometry, block, 0, box, upload);  // Last, when the large sums are gone.
   return levels;
 }
 

@@ -97,9 +97,9 @@ class Derivation {
     for (int64_t n = 0; n < blocks_.count(); ++n) {
       pace();
       const BlockId block = geometry_.block_id(blocks_.at(n));
-      const BlockLevels levels = cut_levels(geometry_, block, box_.voxels, values_);
+      BlockLevels levels = cut_levels(geometry_, block, box_.voxels, values_);
       if (n + 1 == blocks_.count()) values_ = std::vector<float>();
-      batch.add(block, levels);
+      batch.add(block, std::move(levels));
       made.add_fingerprints(batch.blocks.back().fingerprint);
       *made.add_seams() = to_wire(batch.blocks.back().seams);
       made.mutable_summaries()->append(reinterpret_cast<const char*>(&batch.blocks.back().summary), sizeof(Summary));
@@ -171,12 +171,8 @@ class Derivation {
 
 }  // namespace
 
-DeriveService::DeriveService(Node& node, Store& store, Pace pace, std::function<double()> cores)
-    : node_(node),
-      store_(store),
-      computing_(working_bytes(node.config())),
-      pace_(std::move(pace)),
-      cores_(std::move(cores)) {
+DeriveService::DeriveService(Node& node, Store& store, MemoryLimiter& memory, Pace pace, std::function<double()> cores)
+    : node_(node), store_(store), memory_(memory), pace_(std::move(pace)), cores_(std::move(cores)) {
   node.router().serve<wire::DeriveBlocks, wire::Derived>(Role::gateway, std::bind_front(&DeriveService::derive, this));
   node.router().on<wire::StopDeriving>(
       Role::gateway, [this](const Incoming<wire::StopDeriving>& in) { calls_.stop(in.from, in.message.id()); });
@@ -196,7 +192,7 @@ Async<Parcel<wire::Derived>> DeriveService::derive(Incoming<wire::DeriveBlocks> 
     // would end before the gateway took the holder for stuck.
     const auto at_once = static_cast<size_t>(std::max(std::ceil(2 * cores_()), 1.0));
     const std::shared_ptr<void> turn = co_await turns_.take(derivation.memory_bytes(), at_once);
-    const std::shared_ptr<void> room = co_await computing_.take(derivation.memory_bytes());
+    const std::shared_ptr<void> room = co_await memory_.take(derivation.memory_bytes());
     const size_t unreadable_before = unreadable.size();
     for (const LevelBox& stage : derivation.stages(working_bytes(node_.config()))) {
       co_await derivation.fetch(node_.endpoint(), stage, *stop);

@@ -15,14 +15,14 @@ namespace dlvr {
 class DeriveService {
  public:
   // `pace` lets frames go first. `cores` says how many the holder gets.
-  DeriveService(Node& node, Store& store, Pace pace, std::function<double()> cores);
+  DeriveService(Node& node, Store& store, MemoryLimiter& memory, Pace pace, std::function<double()> cores);
 
  private:
   Async<Parcel<wire::Derived>> derive(Incoming<wire::DeriveBlocks> call);
 
   Node& node_;
   Store& store_;
-  MemoryLimiter computing_;
+  MemoryLimiter& memory_;
   const Pace pace_;
   const std::function<double()> cores_;
   MemoryLimiter turns_{256 << 20};

@@ -10,8 +10,8 @@ namespace dlvr {
 // Brings blocks and regions from other holders to this one. common/protocol/storage.proto describes each call.
 class Copier {
  public:
-  Copier(Endpoint& endpoint, StorageWorkers& workers, size_t most_bytes)
-      : endpoint_(endpoint), workers_(workers), memory_(most_bytes) {}
+  Copier(Endpoint& endpoint, StorageWorkers& workers, MemoryLimiter& memory)
+      : endpoint_(endpoint), workers_(workers), memory_(memory) {}
 
   // After a stop they ask no source for more. What is on its way is still saved, so the next order finds it done.
   Async<wire::Lacking> fetch(const wire::FetchBlocks& order, std::stop_token stop);
@@ -46,7 +46,7 @@ class Copier {
 
   Endpoint& endpoint_;
   StorageWorkers& workers_;
-  MemoryLimiter memory_;
+  MemoryLimiter& memory_;
 };
 
 }  // namespace dlvr

@@ -4,6 +4,7 @@
 
 #include "common/node/node.h"
 #include "holder/store/folder_note.h"
+#include "holder/store/memory_limiter.h"
 #include "holder/store/store.h"
 
 namespace dlvr {
@@ -17,6 +18,8 @@ class StorageService {
   ~StorageService();
 
   FolderNote& folder_note() const;
+  // For blocks that are being copied or derived.
+  MemoryLimiter& new_blocks_memory() const;
   // Throws a Fault unless the caller may read that timestep.
   Async<> require_reader(ConnectionPtr caller, std::string grant, wire::TimestepKey of) const;
 

@@ -15,11 +15,12 @@ void BlockBatch::add(BlockId block, const IndexBox& box, std::span<const float> 
   add(block, cut_levels(geometry, block, box, values));
 }
 
-void BlockBatch::add(BlockId block, const BlockLevels& levels) {
+void BlockBatch::add(BlockId block, BlockLevels levels) {
   VoxelHasher hasher;
   for (const Voxels& level : levels) hasher.add_level(level.values);
-  blocks.push_back({block, add_block(put, voxels, block, levels), summarize(geometry, block, levels), hasher.finish(),
-                    seam_sums(geometry, block, levels)});
+  PackedBlock packed{block, 0, summarize(geometry, block, levels), hasher.finish(), seam_sums(geometry, block, levels)};
+  packed.fingerprint = add_block(put, voxels, block, std::move(levels));
+  blocks.push_back(packed);
 }
 
 Fingerprint fingerprint_block(const Geometry& geometry, BlockId block, const IndexBox& box,

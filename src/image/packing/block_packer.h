@@ -28,7 +28,7 @@ struct BlockBatch {
 
   // `values` fills `box`, which holds the block with its margin.
   void add(BlockId block, const IndexBox& box, std::span<const float> values);
-  void add(BlockId block, const BlockLevels& levels);
+  void add(BlockId block, BlockLevels levels);
 
   Geometry geometry;
   wire::PutBlocks put;  // Without a grant.

@@ -29,8 +29,10 @@ void keep_freed_memory() {
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20,
                std::filesystem::path(config_file).replace_extension(".mounts")});
   DrawService drawing(node, store);
-  const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
-  DeriveService deriving(node, store, [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
+  const StorageService storage(
+      node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
+  DeriveService deriving(
+      node, store, storage.new_blocks_memory(), [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
   const auto after_all_frames = [&] {
     drawing.shared_cores().give_way();
     drawing.give_way();
