@@ -250,8 +250,7 @@ void LocalBatch::reduce_slab(SlabScan& scan, const FetchTiles& fetch) {
       ++count;
     }
     scan.is_done = std::find(left.begin(), left.end(), true) == left.end();
-    scan.reducer->reduce(
-        block, read_slab(scan, slab, fetch), slab, [this] { pace(); }, is_first, scan.is_done);
+    scan.reducer->reduce(block, read_slab(scan, slab, fetch), slab, [this] { pace(); }, is_first, scan.is_done);
     if (!scan.is_done) return;
     take_result(block, *scan.reducer);
     const std::scoped_lock lock(mutex_);

@@ -51,9 +51,8 @@ ReduceService::ReduceService(Node& node, Store& store, Pace pace, std::function<
     co_return Parcel<wire::Reduced>{{}, entries_.extract(found).mapped().kept};
   };
   router.serve<wire::CollectTotals, wire::Reduced>(Role::gateway, collect, Lane::bulk);
-  router.on<wire::StopReducing>(Role::gateway, [this](const Incoming<wire::StopReducing>& in) {
-    drop({in.from.get(), in.message.id()});
-  });
+  router.on<wire::StopReducing>(
+      Role::gateway, [this](const Incoming<wire::StopReducing>& in) { drop({in.from.get(), in.message.id()}); });
   node.metrics().gauge("dlvr_holder_reductions", "Batches of blocks that are being reduced.",
                        [this] { return entries_.size(); });
 }

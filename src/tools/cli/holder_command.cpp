@@ -29,8 +29,7 @@ void keep_freed_memory() {
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20,
                std::filesystem::path(config_file).replace_extension(".mounts")});
   DrawService drawing(node, store);
-  const StorageService storage(
-      node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
+  const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
   DeriveService deriving(
       node, store, storage.new_blocks_memory(), [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
   const auto after_all_frames = [&] {
