@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import numpy as np
+
 import dlvr
 from harness import Cluster, Node, StartCluster, afresh
 from test_cuts_and_surfaces import violations
@@ -38,3 +40,21 @@ def test_they_come_from_holders_with_no_port_and_only_those_are_blamed_once_down
     frame = draw(cluster)
     assert blamed_for(block, frame, cluster) == lenders
     assert all(blamed_for(each, frame, cluster) <= lenders for each in visible)
+
+
+def test_they_come_in_full_over_links_that_need_many_seconds(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0")
+    client, random = dlvr.Client.local(cluster.dir), np.random.default_rng(0)
+    for name, absent in ("density", cluster.holders[:3]), ("speed", cluster.holders[3:]):
+        for holder in absent:
+            holder.kill()
+        cluster.wait_until_serving()
+        client.upload(name, random.uniform(0.5, 2, (128,) * 3).astype("f4"), block=128, progress=False)
+        for holder in absent:
+            holder.restart()
+        cluster.wait_until_serving()
+    cluster.down()
+    cluster.up("--link-mbit", 4)
+    request = {"dataset": "density", "colour_by": "speed", "width": 128, "limit_ms": 120_000, "full_detail": True}
+    manifest = dlvr.Client.local(cluster.dir).render(request).manifest
+    assert manifest["blocks"]["level"] == [0]

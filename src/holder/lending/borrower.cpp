@@ -47,7 +47,12 @@ Async<> Borrower::fetch(const Job& job, std::span<Need> needs, bool of_colours, 
       for (bool brought = true; brought && goes_on();) {
         wire::Borrow request = ask_for(needs, kStepBytes);
         request.set_ticket(lender.ticket);
-        const Parcel<wire::Loan> loan = co_await connection->call<wire::Loan>(request, Lane::bulk, patience());
+        // With time to spare, a lender is given up only when its bytes stop coming.
+        const Duration wait = patience();
+        Async<Parcel<wire::Loan>> asking = wait < kLongestPatience
+                                               ? connection->call<wire::Loan>(request, Lane::bulk, wait)
+                                               : connection->transfer<wire::Loan>(request, wait);
+        const Parcel<wire::Loan> loan = co_await std::move(asking);
         brought = take_loan(job.subject->geometry, loan, needs);
       }
     } catch (const Fault& fault) {

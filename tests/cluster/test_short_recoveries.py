@@ -1,0 +1,45 @@
+"""Recoveries that end without two of a block's three holders."""
+
+from __future__ import annotations
+
+from harness import StartCluster
+from test_forgetful_catalog import only_these_run, restore
+from test_recovery import await_recovery
+from test_recovery_quorums import expect, open_case
+from test_unheard_holders import NO_REPAIR
+from uploads import Noise
+
+
+@open_case("a drained holder's emptied disk is forgotten")
+def test_a_drain_does_not_stand_in_for_accepting_a_loss(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=9)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    emptied, *absent = saved.put_all().holders(0)
+    cluster.gateways[0].kill()
+    emptied.kill()
+    emptied.wipe()
+    restore(cluster, [holder for holder in cluster.holders if holder not in absent])
+    assert cluster.run("recover", check=False).returncode == 3
+    cluster.run("drain", emptied.id, check=False)
+    cluster.run("recover", "--write-off", ",".join(holder.id for holder in absent), check=False)
+    expect(other.put(0) == 200, False)
+    only_these_run(cluster, cluster.holders)
+    await_recovery(cluster)
+    saved.assert_reads_back()
+
+
+@open_case("the unheard holders may have the other copies")
+def test_a_restart_saves_no_upload_that_had_too_few_holders(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    noise, stalled = Noise(cluster, side=1), cluster.holders[1:]
+    for holder in stalled:
+        holder.pause()
+    assert noise.put(0) == 503
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        if node not in stalled:
+            node.restart()
+    await_recovery(cluster)
+    expect(noise.get(0).status, 404)
