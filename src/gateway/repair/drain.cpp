@@ -374,7 +374,13 @@ Async<DrainProgress> advance_drain(Context& context, Revocations& revocations, s
   const Roster::Member& member = draining_member(context, holder);
   const Revision checked = context.catalog.directory().last_change_of(keys::kHolders + holder);
   DrainProgress progress{.done = context.catalog.directory().holders.at(holder).drained()};
-  if (!progress.done) progress = co_await check_copies(context, member);
+  if (!progress.done) {
+    const bool was_recovering = context.catalog.directory().recovering.has_value();
+    progress = co_await check_copies(context, member);
+    // A recovery must still count what this holder has lost, and may have listed its heirs before they got its copies.
+    if (progress.done && was_recovering)
+      progress = {.remark = "waiting for the catalog's recovery: see `dlvr recover`"};
+  }
   if (progress.done) co_await end_drain(revocations, holder, checked, permit);
   co_return progress;
 }
