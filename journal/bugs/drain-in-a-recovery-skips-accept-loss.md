@@ -10,4 +10,6 @@
 
 **Cost.** A leaver must stay until then.
 
+**What went wrong.** The fix was committed without a run of the older drain tests. One of them waited for a drain to end inside a recovery, and hung. It now waits until only the recovery holds the drain up, makes the same check of the first records, and then also ends the drain and wipes the leaver.
+
 **Test.** `test_a_drain_does_not_stand_in_for_accepting_a_loss`.

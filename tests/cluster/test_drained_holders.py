@@ -11,7 +11,7 @@ from harness import StartCluster, wait_for
 from test_drain import start_from
 from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
 from test_unheard_holders import NO_REPAIR
-from uploads import Noise, block_bytes_on, copies_on, move_copies_off, status_of
+from uploads import Noise, block_bytes_on, copies_on, drain_as_far_as_it_goes, move_copies_off, status_of
 
 SMALL_CUBES = "--set", "region_copies=0,0,0", "--set", "cluster_edge=1"
 
@@ -32,7 +32,7 @@ def test_a_recovery_records_the_heirs_and_not_the_drained_holders(start_cluster:
     noise.wait_until_whole()
 
 
-def test_a_recovery_records_no_holder_whose_whole_drain_it_has_missed(start_cluster: StartCluster) -> None:
+def test_a_recovery_records_no_holder_that_was_emptied_since_its_listing(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*SMALL_CUBES, holders=3)
     leaver, slow, _ = cluster.holders
     cluster.back_up(cluster.dir / "old.db")
@@ -45,10 +45,13 @@ def test_a_recovery_records_no_holder_whose_whole_drain_it_has_missed(start_clus
         node.restart()
     cluster.wait_until_serving()
     wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").status == 200, "the recovery to begin reading")
-    cluster.run("drain", leaver.id)
+    drain_as_far_as_it_goes(cluster, leaver)
     cluster.fault("slow", slow, 1)
     recorded = wait_for(lambda: (status := status_of(cluster))["blocks"] and status, "the blocks", pause_s=0.005)
     assert [holder["copies"] for holder in recorded["holders"] if holder["name"] == leaver.id] == [0]
+    cluster.run("drain", leaver.id)
+    leaver.kill()
+    leaver.wipe()
     noise.wait_until_whole()
 
 

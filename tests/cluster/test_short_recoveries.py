@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-from harness import StartCluster, wait_for
+from harness import StartCluster
 from test_forgetful_catalog import only_these_run, restore
 from test_recovery import await_recovery
 from test_recovery_quorums import expect, open_case
 from test_unheard_holders import NO_REPAIR
-from uploads import Noise
+from uploads import Noise, drain_as_far_as_it_goes
 
 
 def test_a_drain_does_not_stand_in_for_accepting_a_loss(start_cluster: StartCluster) -> None:
@@ -20,14 +20,7 @@ def test_a_drain_does_not_stand_in_for_accepting_a_loss(start_cluster: StartClus
     emptied.wipe()
     restore(cluster, [holder for holder in cluster.holders if holder not in absent])
     assert cluster.run("recover", check=False).returncode == 3
-    drain = f"/v1/holders/{emptied.id}/drain"
-    assert cluster.call("PUT", drain).status == 200
-
-    def has_gone_as_far_as_it_can() -> bool:
-        progress = cluster.call("POST", f"{drain}/check").json()
-        return bool(progress.get("done")) or "recovery" in progress.get("remark", "")
-
-    wait_for(has_gone_as_far_as_it_can, "the drain")
+    drain_as_far_as_it_goes(cluster, emptied)
     cluster.run("recover", "--write-off", ",".join(holder.id for holder in absent), check=False)
     assert other.put(0) in (409, 503)
     only_these_run(cluster, cluster.holders)

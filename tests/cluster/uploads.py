@@ -151,6 +151,18 @@ def move_copies_off(cluster: Cluster, holder: Node) -> None:
     wait_for(lambda: copies_on(cluster, holder) == 0, "the copies to move")
 
 
+def drain_as_far_as_it_goes(cluster: Cluster, holder: Node) -> None:
+    """Waits until the drain has ended, or awaits nothing but the end of a recovery."""
+    drain = f"/v1/holders/{holder.id}/drain"
+    assert cluster.call("PUT", drain).status == 200
+
+    def has_stopped() -> bool:
+        progress = cluster.call("POST", f"{drain}/check").json()
+        return bool(progress.get("done")) or "recovery" in progress.get("remark", "")
+
+    wait_for(has_stopped, f"the drain of {holder.id}")
+
+
 def block_bytes_on(holder: Node) -> float:
     """By its own disk."""
     return holder.metrics()['dlvr_stored_bytes{kind="blocks"}']
