@@ -115,12 +115,13 @@ export class Measure {
     const value = (/** @type {number} */ number, unit = units) => withUnit(formatValue(number, FLOAT32_DIGITS), unit);
     const place = (/** @type {number[]} */ point) =>
       withUnit(point.map((_, axis) => formatCoordinate(dataset, point, axis)).join(", "), length_units);
+    const cubed = length_units && (/^\p{L}+$/u.test(length_units) ? `${length_units}³` : `(${length_units})³`);
     const rows = [["Voxels", formatCount(count)]];
     if (count > 0) {
       rows.push(
         ["Mean", value(mean)],
         ["Std. dev.", value(std)],
-        ["Integral", value(integral, unitOf(units, length_units && `${length_units}³`))],
+        ["Integral", value(integral, unitOf(units, cubed))],
         ["Lowest", `${value(min)} at ${place(min_at)}`],
         ["Highest", `${value(max)} at ${place(max_at)}`],
       );

@@ -52,6 +52,12 @@ def test_an_integral_has_all_of_its_unit_or_none(browser, cluster):
     assert " " not in measured(page)["Integral"]
 
 
+def test_an_integral_cubes_the_whole_unit_of_length(browser, cluster):
+    dlvr.Client.local(cluster.dir).upload("comoving", RAMP, units="K", **GRID | {"length_units": "Mpc/h"})
+    page = opened(browser, cluster, "dataset=comoving")
+    assert measured(page)["Integral"].endswith(" K \N{MULTIPLICATION SIGN} (Mpc/h)³")
+
+
 def test_the_histogram_keeps_the_range_that_its_note_speaks_of(browser, cluster):
     page = opened(browser, cluster, 'dataset=temp&transfer={"scale":"linear","range":[0,12800]}')
     measured(page)
