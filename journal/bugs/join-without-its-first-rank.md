@@ -11,3 +11,7 @@
 **Cost.** The ranks' folders are listed for each moment. A sound run whose offsets count ghost cells that it does not store needs `--origin` too.
 
 **Test.** `test_athenas_first_rank_is_not_taken_for_the_whole` and `test_the_offsets_show_that_the_first_rank_is_gone`.
+
+**Parts that their coordinates place.** A later model's lead was that `rank1` to `rank3` load when the file of `rank0` is gone, since some codes count from 1. They are now refused if one more part
+would make the whole begin at zero, or centre it there. A sound run that counts from 1 and lies just so needs `--sparse`. Anywhere else the files are those of a sound run, and nothing can show the loss.
+The test is `test_coordinates_show_whether_ranks_count_from_one`.

@@ -98,6 +98,7 @@ class Axis:
     times: npt.NDArray[np.float64] | None = None  # The coordinates, for an axis that may be taken as time.
     time_units: str = ""
     name: str = ""
+    has_own_start: bool = False  # Its times may count from the start of their file, and not of the run.
 
     @property
     def descends(self) -> bool:

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 from .errors import BadVolume
 from .field_match import FieldMatch, field_match_of, is_same_group
 from .quantities import in_units, units_of
-from .units import converted, factor, respelled
+from .units import converted, counted_like, factor, respelled
 from .volume import Sliceable, Volume
 
 if TYPE_CHECKING:
@@ -51,6 +51,19 @@ def _require_no_doubtful_time(volumes: Sequence[Volume], earlier_times: Callable
         sure.add(time)
 
 
+def _on_one_clock(volumes: list[Volume], stated: Json) -> list[Volume]:
+    """Times from other dates are brought to the first's. Those from no stated start count only if they carry on."""
+    units = volumes[0].time_units if volumes else ""
+    recounted = [counted_like(it.time, it.time_units, units) if it.time is not None else None for it in volumes]
+    volumes = [it if time is None else it.dated(time, units) for it, time in zip(volumes, recounted, strict=True)]
+    times = [it.time for it in volumes if it.time is not None and it.time_units == units]
+    rise = len(times) == len(volumes) and times == sorted(set(times))
+    is_placeholder = times == [0] and volumes[0].is_only_moment
+    if rise and not is_placeholder and "times" not in stated:
+        return volumes
+    return [it.dated(None, "") if it.may_count_from_own_start else it for it in volumes]
+
+
 def as_volumes(
     timesteps: Sequence[Sliceable | Volume], stated: Json, earlier_times: Callable[[], Sequence[float]] = tuple
 ) -> list[Volume]:
@@ -62,6 +75,7 @@ def as_volumes(
     if stated.get("origin") is not None:
         place["origin"] = 0, 0, 0  # So that none is looked for. The true one follows, with its units.
     volumes = [(it if isinstance(it, Volume) else Volume(it, **place)).restated(stated) for it in timesteps]
+    volumes = _on_one_clock(volumes, stated)
     times = [volume.time for volume in volumes if volume.time is not None]
     units = {respelled(volume.time_units): volume.time_units for volume in volumes}.values()
     if len(times) == len(volumes) and len(units) > 1 and "times" not in stated:
@@ -163,9 +177,10 @@ def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
                 f"one array is {named[0].field!r} and another {volume.field!r}, but a dataset is one field. If they "
                 "are the same, name it with --field, or field=."
             )
-    if strangers := [volume for volume in named if not is_same_group(volume.group, named[0].group)]:
+    groups = [volume.group for volume in named if volume.group]
+    if strangers := [group for group in groups if not is_same_group(group, groups[0])]:
         raise BadVolume(
-            f"one array is in the group {named[0].group!r} and another in {strangers[0].group!r}, but a dataset is one "
+            f"one array is in the group {groups[0]!r} and another in {strangers[0]!r}, but a dataset is one "
             "field. If they are the same, name it with --field, or field=."
         )
     if others:

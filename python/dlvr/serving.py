@@ -1,8 +1,8 @@
 """Reads files for `dlvr ingest`, which carries a copy of this package, and sends the voxels to the holders itself.
 
 The files are the arguments, and standard input is a socket. Each message is a line of JSON. The first has the options,
-and is answered with the description. Each other asks for a box, whose float32 values follow the answer. A timestep
-that is described as raw bytes is read by the program itself, on all its threads.
+and is answered with the description. Each other asks for a box, whose float32 values follow the answer, or is "afresh",
+before a second reading. A timestep that is described as raw bytes is read by the program itself, on all its threads.
 
 Before the description may come a question for the times of the dataset that the files are appended to.
 """
@@ -22,6 +22,7 @@ from typing import Any
 
 from .errors import BadVolume
 from .readers.assembled import open_files
+from .readers.mosaic import forget_small_pieces
 from .series import as_volumes, describe
 from .volume import Volume
 
@@ -65,7 +66,12 @@ def main() -> None:
 
     # Two timesteps overlap as they are sent, and each thread keeps one file open.
     threads = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
-    for timestep, low, high in requests:
+    for request in requests:
+        if request == "afresh":
+            forget_small_pieces()
+            answer()
+            continue
+        timestep, low, high = request
         try:
             values = threads[timestep % 2].submit(volumes[timestep].read, tuple(map(slice, low, high))[::-1]).result()
         except BadVolume as error:

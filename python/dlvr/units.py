@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 import warnings
-from datetime import datetime
+from datetime import datetime, timedelta
 from fractions import Fraction
 
 from .errors import BadVolume
@@ -41,7 +41,7 @@ _LENGTHS_AND_TIMES = (
 _SPELLINGS = {"kelvin": "K", "degk": "K", "cc": "cm3", "jy": "Jy", "beam": "beam", "millibars": "mbar"}
 _MILLI_OR_MEGA = re.compile(r"(?<![a-zA-Z])m(pc|yr|ly)(?![a-zA-Z])")  # Astronomers who write so mean Mpc and Myr.
 _YEARS = re.compile("yr|year", re.IGNORECASE)
-_NO_UNITS = re.compile(r"|-+|\?+|n/?a|none|unknown|unspecified|a\.u\.|arb.*", re.IGNORECASE)
+_NO_UNITS = re.compile(r"|-+|\?+|na|NA|a\.u\.|(?i:n/a|none|unknown|unspecified|arb.*)")  # Not nA, or A.U.
 
 
 def _parts_of(units: str) -> tuple[str, int, Fraction] | None:
@@ -106,6 +106,31 @@ def factor(own: str, wanted: str) -> Fraction | None:
 def converted(number: float, by: Fraction) -> float:
     """As if it had been typed in the other units: 0.07 s are 70 ms, to the bit."""
     return float(Fraction(repr(float(number))) * by)
+
+
+_FIRST_MODIFIED_JULIAN_DAY = datetime(1858, 11, 17)
+
+
+def _fits_start(time_units: str) -> Fraction | None:
+    """In days, of units such as "s since MJDREFI 60000 since MJDREFF 0.5". The keywords rank as in FITS."""
+    said = dict(start.partition(" ")[::2] for start in time_units.split(" since ")[1:])
+    try:
+        for key, first in ("MJDREF", "0"), ("JDREF", "2400000.5"):
+            if parts := [said[it] for it in ([key + "I", key + "F"] if key + "I" in said else [key]) if it in said]:
+                return sum(map(Fraction, parts), -Fraction(first))
+        span = datetime.fromisoformat(said["DATEREF"]) - _FIRST_MODIFIED_JULIAN_DAY
+    except (KeyError, TypeError, ValueError):
+        return None
+    return Fraction(span // timedelta(microseconds=1), 86400 * 10**6)
+
+
+def counted_like(time: float, own: str, wanted: str) -> float | None:
+    """A time since one FITS file's start, in another's units. None for any other pair of units."""
+    if own == wanted or (ours := _fits_start(own)) is None or (theirs := _fits_start(wanted)) is None:
+        return None
+    unit = wanted.partition(" since ")[0]
+    by, day = factor(own.partition(" since ")[0], unit), factor("d", unit)
+    return float(Fraction(repr(float(time))) * by + (ours - theirs) * day) if by and day else None
 
 
 _LAST_JULIAN_YEAR = 1582

@@ -182,8 +182,11 @@ class Upload:
         with self._counter(len(blocks) * len(snapshots)) as count:
             saved = {number: self._compare(number, snapshots[number], compare_all, count) for number in snapshots}
             for number, snapshot in snapshots.items():
-                for turn in _in_turns(set(blocks).difference(saved[number].tolist()), not saved[number].size):
+                *turns, last = _in_turns(set(blocks).difference(saved[number].tolist()), not saved[number].size)
+                for turn in turns:
                     self._send(number, snapshot, turn, count)
+                snapshot.require_kept_parts_unchanged()
+                self._send(number, snapshot, last, count)
         dataset = call_patiently(self._gateways, "GET", self._path + self._query)
         if unready := sorted(set(snapshots).difference(dataset["ready"])):
             raise DlvrError(f"every block was sent, but timestep {unready[0]} is not ready. The same call carries on.")

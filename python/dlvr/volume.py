@@ -79,14 +79,16 @@ def _given(options: Mapping[str, Any]) -> dict[str, Any]:
     return {key: value for key, value in values if (value if isinstance(value, str) else value is not None)}
 
 
-def _measured_in(units: str, name: str, value: Any, own_units: str) -> Any:
+def _measured_in(units: str, name: str, value: Any, own_units: str, bare_axes: Sequence[int]) -> Any:
     if (by := factor(own_units, units)) is None:
         option, cure = ("time", "--times") if name == "time" else ("length", "both --origin and --spacing")
         raise BadVolume(
             f"its {name} is in {own_units}, which cannot be brought to {units}. Leave out --{option}-units, or "
             f"{option}_units=, or give {cure} in {units}."
         )
-    return converted(value, by) if name == "time" else [converted(number, by) for number in value]
+    if name == "time":
+        return converted(value, by)
+    return [number if axis in bare_axes else converted(number, by) for axis, number in enumerate(value)]
 
 
 @dataclass
@@ -132,6 +134,7 @@ class Volume:
         self._own_time, self.time_units = source.time_at(self.at)
         self.time, self.units = self._own_time, ""
         self.doubt_of_time = source.doubt_of_time
+        self.may_count_from_own_start = any(axis.has_own_start for axis in source.axes)
         # The units that the user has named, and those that the present numbers are known to be in.
         self._named: Mapping[str, str] = {}
         self._carried: Mapping[str, str] = {name: vars(self)[key] for key, some in _MEASURES.items() for name in some}
@@ -166,12 +169,20 @@ class Volume:
         volume._state(stated)
         return volume
 
+    def dated(self, time: float | None, units: str) -> Volume:
+        """A copy, with its time counted otherwise."""
+        volume = copy.copy(self)
+        own = time if self.has_arrays_time else self._own_time
+        vars(volume).update(time=time, _own_time=own, time_units=units, _carried={**self._carried, "time": units})
+        return volume
+
     def _state(self, stated: Mapping[str, Any], *, is_edit: bool = False) -> None:
         """All that the user says of values, lengths and times passes through here, and nothing is just relabelled.
 
         Bare numbers are in the units that the user names. With none, they are in the file's only if they edit its own.
         """
         own, named, carried = dict(vars(self)), dict(self._named), dict(self._carried)
+        bare = own["_bare_axes"] = dict(self._bare_axes)
         named |= {key: stated[key] for key in ("units", *_MEASURES) if key in stated}
         for key, (first, *others) in _MEASURES.items():
             named[key] = named.get(key) or units_of(stated.get(first))
@@ -181,11 +192,14 @@ class Volume:
                     own[name] = in_units(stated[name], units, f"the {name}", BadVolume)
                     carried[name] = units if named[key] or is_edit or units_of(stated[name]) else ""
                 elif units and carried[name] not in ("", units) and own[name] is not None:
-                    own[name], carried[name] = _measured_in(units, name, own[name], carried[name]), units
+                    own[name] = _measured_in(units, name, own[name], carried[name], bare.get(name, ()))
+                    carried[name] = units
+                if named[key] or (name in stated and not is_edit):
+                    bare.pop(name, None)
         if self.has_arrays_time and "time" not in stated:
             own["_own_time"] = own["time"]
         if "time" in stated:
-            own["doubt_of_time"] = ""
+            own["doubt_of_time"], own["may_count_from_own_start"] = "", False
         own |= {key: stated[key] for key in ("fill_values", "scale", "offset") if key in stated}
         own["total_scale"] = self._scale_to(named.get("units", ""), own["scale"], own["offset"])
         own["_encoding"] = self._encoding_with(own["fill_values"], own["total_scale"], own["offset"] or 0)
@@ -218,6 +232,11 @@ class Volume:
     @property
     def has_arrays_time(self) -> bool:
         return self.time == self._own_time
+
+    @property
+    def is_only_moment(self) -> bool:
+        """Of its array."""
+        return self.at is None or self.source.shape[self.source.time_axis()] == 1
 
     @property
     def flipped(self) -> str:
@@ -399,6 +418,11 @@ class Volume:
             )
         self.origin, self.spacing = found or (None, None)
         self.length_units = grid.length_units(axes) if found else ""
+        # Their numbers are in whichever units the dataset has, though the other axes name some.
+        bare = [
+            number for number, axis in enumerate(axes) if axis.extent and axis.extent.step and not axis.extent.units
+        ]
+        self._bare_axes = {"origin": bare, "spacing": bare}
 
     def _require_whole(self, key: Any) -> None:
         source = self.source

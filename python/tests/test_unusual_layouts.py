@@ -1,14 +1,24 @@
 """Units, axes and gaps in less usual forms load rightly, or are refused."""
 
+import h5py
 import numpy as np
 import pytest
+import xarray
 import yt
 import zarr
 from astropy.io import fits
+from test_readers import needs_newer_libraries, read_with_newer_libraries
 from test_volume import RAMP, whole
 
-from dlvr import BadVolume, from_yt, join_parts, open_volume
+from dlvr import BadVolume, Volume, from_yt, join_parts, open_volume
+from dlvr.readers import open_timesteps
+from dlvr.series import as_volumes, describe
+from dlvr.snapshot import Snapshot
 from dlvr.units import factor
+
+
+def dataset_of(*volumes, **stated):
+    return describe("run", as_volumes(volumes, stated), 0, stated)
 
 
 @pytest.mark.parametrize(("own", "wanted"), [("Jy/beam.km/s", "Jy/beam.m/s"), ("g/cm^3*cm/s", "kg/m**3*m/s")])
@@ -33,36 +43,255 @@ def test_a_small_part_that_changes_is_noticed(tmp_path):
         whole(volume)
 
 
+def test_a_small_store_that_changes_is_noticed(tmp_path):
+    stores = [zarr.array(RAMP, store=str(tmp_path / f"rank{n}")) for n in range(2)]
+    (volume,) = join_parts([tmp_path / "rank0", tmp_path / "rank1"], ranks=(1, 1, 2))
+    snapshot, voxels = Snapshot(volume, 16), tuple(slice(0, n) for n in volume.shape)
+    stores[1][:] = RAMP + 1
+    with pytest.raises(BadVolume, match="has changed"):
+        snapshot.read(0, voxels)
+    stores[1][:] = RAMP + 2
+    np.testing.assert_array_equal(Snapshot(volume, 16).read(0, voxels)[5:], RAMP + 2)
+
+
+@pytest.mark.parametrize("way", ["coordinates", "names", "option"])
+def test_origin_and_delta_do_not_overrule_the_axes(tmp_path, way):
+    marks = {"origin": [10, 20, 30], "delta": [0.5, 2, 3]}
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.create_dataset("rho", data=RAMP.T).attrs.update(marks)
+    along = zip("xyz", *marks.values(), RAMP.T.shape, strict=True)
+    places = {name: (name, first + step * np.arange(n), {"units": "km"}) for name, first, step, n in along}
+    named = xarray.DataArray(RAMP.T, places if way == "coordinates" else None, tuple("xyz"), attrs=marks)
+    volume = open_volume(tmp_path / "a.h5", axes="xyz") if way == "option" else Volume(named)
+    np.testing.assert_array_equal(whole(volume), RAMP)
+    assert (volume.origin, volume.spacing) == ([9.75, 19, 28.5], [0.5, 2, 3])
+    assert (volume.length_units, volume.transposed) == ("km" * (way == "coordinates"), way == "option")
+
+
+def test_an_axis_without_units_is_in_the_datasets():
+    places = {name: (name, np.arange(n) * 2.0 + 3, {"units": "km"}) for name, n in zip("yx", (4, 3), strict=True)}
+    array = xarray.DataArray(RAMP, {"z": np.arange(5) * 250.0 + 375} | places)
+    found = dataset_of(array, length_units="m")
+    assert (found["origin"], found["spacing"]) == ([2000, 2000, 250], [2000, 2000, 250])
+    assert dataset_of(Volume(array, length_units="m"), length_units="km")["spacing"] == [2, 2, 0.25]
+
+
 def test_yts_axes_in_another_order_are_refused():
     run = yt.load_uniform_grid({"density": RAMP}, RAMP.shape, geometry=("cartesian", tuple("zyx")))
     with pytest.raises(BadVolume, match="order"):
         from_yt(run, ("gas", "density"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the field's name is kept")
+def test_a_unit_that_is_spelt_like_none_is_converted():
+    assert (float(factor("nA", "A")), factor("A.U.", "km")) == (1e-9, None)
+    assert factor("N/A", "A") == factor("NA", "A") == factor("a.u.", "A") == 1
+
+
 def test_yts_fluids_are_told_apart():
-    run = yt.load_uniform_grid({"density": (RAMP, "g/cm**3")}, RAMP.shape)
-    run.fluid_types += ("dust",)
-    run.add_field(("dust", "density"), lambda field, data: data["gas", "density"], "cell", units="g/cm**3")
-    gas, dust = (from_yt(run, (fluid, "density")) for fluid in ("gas", "dust"))
-    assert (gas.source.group, gas.field) != (dust.source.group, dust.field)
+    def density(fluid, time):
+        run = yt.load_uniform_grid({"density": (RAMP, "g/cm**3")}, RAMP.shape, sim_time=time)
+        run.fluid_types += ("dust",)
+        run.add_field(("dust", "density"), lambda field, data: data["gas", "density"], "cell", units="g/cm**3")
+        return from_yt(run, (fluid, "density"))
+
+    gas, own, dust = density("gas", 0), density("stream", 1), density("dust", 2)
+    assert dataset_of(gas, own)["conversion"]["field"] == "gas/density"
+    assert (dataset_of(dust)["field"], dataset_of(dust)["conversion"]["field"]) == ("density", "dust/density")
+    with pytest.raises(BadVolume, match="'gas' and another in 'dust'"):
+        dataset_of(own, dust)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is taken for a mask")
-def test_one_nan_does_not_hide_absent_chunks(tmp_path):
-    store = zarr.open(str(tmp_path / "a"), "w", shape=(64,) * 3, chunks=(16,) * 3, dtype="f4", fill_value=np.nan)
-    store[:32] = np.random.default_rng(1).random((32, 64, 64))
-    store[3, 4, 5] = np.nan
+Z, Y, X = np.indices((64,) * 3)
+MASKS = {
+    "one cell": (Z == 3) & (Y == 4) & (X == 5),
+    "speckle": np.random.default_rng(2).random(Z.shape) < 0.2,
+    "coast": 24 + 14 * np.sin(Y / 9) < X,
+    "ground": 22 + 9 * np.sin(Y / 9) * np.cos(X / 7) > Z,
+    "ball": (Z - 30) ** 2 + (Y - 31) ** 2 + (X - 33) ** 2 > 22**2,
+    "box with one side on the chunks' faces": (X < 16) | (X > 41) | (Y < 21) | (Y > 43) | (Z < 5) | (Z > 40),
+}
+
+
+def masked_store(path, mask, planes=64, side=16):
+    values = np.where(MASKS[mask], np.nan, np.random.default_rng(1).random(Z.shape)).astype("f4")
+    layout = {"shape": values.shape, "chunks": side, "dtype": "f4", "fill_value": np.nan}
+    zarr.open(str(path), "w", write_empty_chunks=False, **layout)[:planes] = values[:planes]
+    return values
+
+
+@pytest.mark.parametrize("side", [8, 16])
+@pytest.mark.parametrize("mask", MASKS)
+def test_a_mask_does_not_hide_absent_chunks(tmp_path, mask, side):
+    values = masked_store(tmp_path / "whole", mask, side=side)
+    np.testing.assert_array_equal(whole(open_volume(tmp_path / "whole")), values)
+    masked_store(tmp_path / "half", mask, 32, side)
     with pytest.raises(BadVolume, match="incomplete"):
-        whole(open_volume(tmp_path / "a"))
+        whole(open_volume(tmp_path / "half"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only axes 1 to 3 place it, and only TIME dates it")
-@pytest.mark.parametrize("kinds", [("TIME", *"XYZ"), (*"XYZ", "UTC")])
-def test_fits_of_four_axes_keeps_its_place_and_times(tmp_path, kinds):
-    header = fits.Header()
-    for n, kind in enumerate(kinds, 1):
-        header.update({f"CTYPE{n}": kind, f"CRVAL{n}": 10, f"CDELT{n}": 2, f"CRPIX{n}": 1})
-    fits.writeto(tmp_path / "a.fits", np.stack([RAMP, RAMP]), header)
-    volume = open_volume(tmp_path / "a.fits", at=1)
-    assert (volume.spacing, volume.time) == ([2, 2, 2], 12)
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has the bytes of a field with a flat top")
+def test_a_field_that_narrows_fast_does_not_hide_absent_chunks(tmp_path):
+    store = zarr.open(
+        str(tmp_path), "w", shape=Z.shape, chunks=16, dtype="f4", fill_value=np.nan, write_empty_chunks=False
+    )
+    store[:32] = np.where(np.hypot(X - 32, Y - 32) < 40 - Z, 1.0 + X, np.nan)[:32]
+    with pytest.raises(BadVolume, match="incomplete"):
+        whole(open_volume(tmp_path))
+
+
+@pytest.mark.parametrize("mask", ["one cell", "speckle", "ground"])
+def test_a_mask_does_not_hide_one_lost_chunk(tmp_path, mask):
+    masked_store(tmp_path, mask)
+    (tmp_path / "2.1.1").unlink()
+    with pytest.raises(BadVolume, match="incomplete"):
+        whole(open_volume(tmp_path))
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize("version", [2, 3])
+def test_zarr_that_has_changed_since_it_was_consolidated(tmp_path, version):
+    writing = f"""
+group = zarr.open_group("volume", mode="w", zarr_format={version}).create_group("gas")
+rho = group.create_array("rho", data=ramp[:3], fill_value=np.nan, attributes={{"_ARRAY_DIMENSIONS": list("zyx")}})
+z, *_ = [group.create_array(name, data=np.arange(1, n + 1) * 2.0) for name, n in zip("zyx", rho.shape)]
+zarr.consolidate_metadata("volume", "gas")
+zarr.consolidate_metadata("volume")
+rho.append(ramp[3:])
+z.append(np.array([8.0, 10]))"""
+    read = read_with_newer_libraries(tmp_path, writing)
+    np.testing.assert_array_equal(read["values"], RAMP)
+    assert list(read["spacing"]) == [2, 2, 2]
+
+
+SPACE = [("X", 10, 2, "pc"), ("Y", 20, 3, "pc"), ("Z", 30, -4, "pc")]
+
+
+def write_fits(path, values, axes, **more):
+    for n, axis in enumerate(axes, 1):
+        more |= dict(
+            zip((f"{key}{n}" for key in ("CRPIX", "CTYPE", "CRVAL", "CDELT", "CUNIT")), (1, *axis), strict=False)
+        )
+    fits.writeto(path, values, fits.Header(more))
+    return path
+
+
+@pytest.mark.parametrize("place", range(4))
+@pytest.mark.parametrize("kind", ["TIME", "UTC", "TT(TAI)"])
+def test_fits_of_four_axes_keeps_its_place_and_times(tmp_path, kind, place):
+    axes = [*SPACE[:place], (kind, 100, 5, "s"), *SPACE[place:]]
+    volumes = open_timesteps(write_fits(tmp_path / "a.fits", np.stack([-RAMP, RAMP], 3 - place), axes))
+    np.testing.assert_array_equal(whole(volumes[1]), RAMP[::-1])
+    found = dataset_of(*volumes)
+    assert (found["origin"], found["spacing"], found["length_units"]) == ([9, 18.5, 12], [2, 3, 4], "pc")
+    assert (found["times"], found["time_units"]) == ([100, 105], "s")
+
+
+def test_fits_keeps_its_matrix_beside_an_axis_of_one_value(tmp_path):
+    axes = [("STOKES",), ("X", 10), ("Y", 20), ("Z", 30)]
+    volume = open_volume(write_fits(tmp_path / "a.fits", RAMP[..., None], axes, CD1_1=1, CD2_2=2, CD3_3=3, CD4_4=-4))
+    np.testing.assert_array_equal(whole(volume), RAMP[::-1])
+    assert (volume.origin, volume.spacing) == ([9, 18.5, 12], [2, 3, 4])
+
+
+def test_fits_keeps_an_origin_without_steps(tmp_path):
+    header = fits.Header({f"CRVAL{n}": 10 * n for n in (1, 2, 3)} | {f"CRPIX{n}": 0.5 for n in (1, 2, 3)})
+    fits.writeto(tmp_path / "a.fits", RAMP, header)
+    assert open_volume(tmp_path / "a.fits").origin == [10, 20, 30]
+
+
+@pytest.mark.parametrize(
+    "start", [{"MJDREF": 60001}, {"MJDREFI": 60000, "MJDREFF": 1.0}, {"JDREF": 2460001.5}, {"DATEREF": "2023-02-26"}]
+)
+def test_fits_files_that_count_from_their_own_days_get_one_clock(tmp_path, start):
+    early = write_fits(tmp_path / "a.fits", RAMP[None], [*SPACE, ("UTC", 80000, 1, "s")], MJDREF=60000)
+    late = write_fits(tmp_path / "b.fits", RAMP[None], [*SPACE, ("UTC", 10, 1, "min")], **start)
+    found = dataset_of(open_volume(early), open_volume(late))
+    assert (found["times"], found["time_units"]) == ([80000, 87000], "s since MJDREF 60000")
+
+
+def test_fits_files_that_count_from_unstated_days_keep_their_order(tmp_path):
+    files = [write_fits(tmp_path / f"{n}.fits", RAMP[None], [*SPACE, ("UTC", t)]) for n, t in enumerate([80000, 600])]
+    volumes = as_volumes(list(map(open_volume, files)), {})
+    assert [(volume.path, volume.time) for volume in volumes] == [(str(file), None) for file in files]
+
+
+def ome(path, count, step, start=0, unit="second"):
+    group = zarr.open_group(str(path), "w")
+    group.array("0", np.stack([RAMP] * count))
+    axes = [{"name": "frame", "type": "time", "unit": unit}, *({"name": x, "type": "space"} for x in "zyx")]
+    changes = [{"type": "scale", "scale": [step, 4, 2, 2]}, {"type": "translation", "translation": [start, 0, 0, 0]}]
+    group.attrs["multiscales"] = [{"axes": axes, "datasets": [{"path": "0", "coordinateTransformations": changes}]}]
+    return open_timesteps(path)
+
+
+@pytest.mark.parametrize(
+    ("files", "times"),
+    [
+        ([(2, 5, 100)], [100, 105]),
+        ([(2, 5)], [0, 5]),
+        ([(1, 5), (1, 5, 5)], [0, 5]),
+        ([(2, 5, 100), (2, 5, 10)], [10, 15, 100, 105]),
+        ([(2, 1, 0, "")], None),
+        ([(1, 1)], None),
+        ([(1, 1), (1, 1)], None),
+        ([(2, 5), (2, 5)], None),
+    ],
+)
+def test_ome_zarr_has_times_unless_they_only_count_within_each_file(tmp_path, files, times):
+    volumes = [volume for n, file in enumerate(files) for volume in ome(tmp_path / str(n), *file)]
+    found = dataset_of(*volumes)
+    assert (found.get("times"), found.get("time_units"), found["spacing"]) == (times, times and "second", [2, 2, 4])
+    given = list(range(7, 7 + len(volumes)))
+    if not times:
+        assert dataset_of(*volumes, times=given)["times"] == given
+
+
+def test_a_given_time_of_zero_is_no_placeholder(tmp_path):
+    ome(tmp_path, 1, 1)
+    assert dataset_of(open_volume(tmp_path, time=0))["times"] == [0]
+
+
+IN_SPACE_AND_TIME = {"space": "right-anterior-superior-time", "space units": ["mm", "mm", "mm", "s"]}
+STEPS = [[2, 0, 0, 0], [0, 2, 0, 0], [0, 0, 2, 0], [0, 0, 0, 5]]
+KINDS = {"kinds": ["domain", "domain", "domain", "time"], "units": ["", "", "", "s"]}
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize(
+    ("values", "header", "found"),
+    [
+        ("[ramp] * 2", IN_SPACE_AND_TIME | {"space directions": STEPS, "space origin": [1, 1, 1, 9]}, [9, 14]),
+        ("ramp", IN_SPACE_AND_TIME | {"space directions": STEPS[:3], "space origin": [1, 1, 1, 9]}, [9]),
+        ("[ramp] * 2", KINDS | {"axis 3 index type": "numeric", "axis 3 index values": "1.5 4"}, [1.5, 4]),
+        ("[ramp]", KINDS | {"axis mins": [0, 0, 0, 9]}, [9]),
+        ("ramp", {"time": "2.5"}, [2.5]),
+        ("ramp", {"time": "noon"}, [None]),
+    ],
+)
+def test_nrrd_keeps_its_times(tmp_path, values, header, found):
+    writing = f"""
+nrrd.write("volume", values := np.array({values}), {header}, index_order="C")
+volumes = dlvr.readers.open_timesteps("volume") if values.ndim == 4 else [dlvr.open_volume("volume")]
+assert [volume.time for volume in volumes] == {found}
+assert volumes[0].time_units == {"" if "time" in header else "s"!r}"""
+    read = read_with_newer_libraries(tmp_path, writing, **({} if values == "ramp" else {"at": 0}))
+    np.testing.assert_array_equal(read["values"], RAMP)
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize("header", [{"axis mins": [7, 8, 9]}, {"space dimension": 3, "space origin": [7.5, 8.5, 9.5]}])
+def test_nrrd_keeps_an_origin_without_steps(tmp_path, header):
+    read = read_with_newer_libraries(tmp_path, f'nrrd.write("volume", ramp.T, {header})')
+    assert (list(read["origin"]), list(read["spacing"])) == ([7, 8, 9], [1, 1, 1])
+
+
+@pytest.mark.parametrize(("start", "is_whole"), [(0, True), (-4.5, True), (50, True), (3, False), (-3, False)])
+def test_coordinates_show_whether_ranks_count_from_one(tmp_path, start, is_whole):
+    files = [tmp_path / f"rank{n + 1}.nc" for n in range(3)]
+    for n, file in enumerate(files):
+        coordinates = {"z": np.arange(5.0), "y": np.arange(4.0), "x": start + 3 * n + np.arange(3) + 0.5}
+        xarray.DataArray(RAMP, coordinates, name="rho").to_netcdf(file)
+    if not is_whole:
+        with pytest.raises(BadVolume, match="lack 0"):
+            join_parts(files)
+    assert join_parts(files, sparse=not is_whole)[0].origin[0] == start

@@ -189,6 +189,32 @@ def test_zarr_may_leave_out_the_chunks_of_a_mask(routes):
     routes.python("store").check(masked)
 
 
+def test_a_small_store_that_changes_after_its_second_reading_never_becomes_ready(cluster, tmp_path):
+    stores = [zarr.array(DENSE, store=str(tmp_path / f"rank{n}")) for n in range(2)]
+    (volume,) = dlvr.join_parts([tmp_path / "rank0", tmp_path / "rank1"], ranks=(1, 1, 2))
+
+    def change(saved, total):
+        if saved == total - 1:
+            stores[0][:] = DENSE + 1
+
+    client = dlvr.Client.local(cluster.dir)
+    with pytest.raises(dlvr.BadVolume, match="has changed"):
+        client.upload("stores", volume, block=16, progress=change)
+    assert client.dataset("stores")["ready"] == []
+
+
+def test_a_small_mapped_part_that_changes_never_becomes_ready(cluster, tmp_path):
+    parts = [np.lib.format.open_memmap(tmp_path / f"rank{n}.npy", "w+", "f4", (32, 128, 128)) for n in range(2)]
+    for part in parts:
+        part[:] = 1
+    words = "ingest", "--dir", cluster.dir, "--dataset", "parts", "--ranks", "1,1,2", "--block", "16", "--wait", "0"
+    with subprocess.Popen([DLVR, *words, *(it.filename for it in parts)], stderr=subprocess.PIPE, text=True) as loader:
+        while loader.poll() is None:
+            parts[0][::16, ::16, ::16] += 1
+        assert "has changed" in loader.stderr.read()
+    assert loader.returncode == 2
+
+
 def test_a_mapped_file_that_changes_never_becomes_ready(cluster, tmp_path):
     """Pages that are dirty already leave the file's time as it is."""
     state = np.lib.format.open_memmap(tmp_path / "a.npy", "w+", "f4", (128, 128, 128))

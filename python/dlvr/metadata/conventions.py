@@ -34,8 +34,9 @@ def interpret(variable: Variable, order: str | None) -> Described:
     found.time, found.time_units = next(_times_of(variable), None) or (time_in_header(variable, _TIME_NAMES), "")
     grid.name_axes(axes, variable.dimensions)
     if len(axes) >= 3:
-        for convention in _auxiliary_coordinates, _array_of_times, _open_pmd, _carpet, _ome:
+        for convention in _auxiliary_coordinates, _array_of_times, _open_pmd, _ome:
             convention(variable, found)
+        _carpet(variable, found, order)
         fields = []
         if not any(axis.extent for axis in found.axes[-3:]):
             found.own_roles = [axis.role for axis in found.axes]
@@ -266,12 +267,23 @@ def _open_pmd(variable: Variable, found: Described) -> None:
         found.irregularity = grid.CURVED
 
 
-def _carpet(variable: Variable, found: Described) -> None:
-    """The Einstein Toolkit's `origin`, which is the first point, and `delta`. Both are x, y, z."""
+def _carpet(variable: Variable, found: Described, order: str | None) -> None:
+    """The Einstein Toolkit's `origin`, which is the first point, and `delta`. Both are x, y, z.
+
+    Other writers use those names too, so coordinates outrank them, and they say nothing of the axes' order.
+    """
     origin, delta = (np.ravel(variable.attributes.get(name, [])) for name in ("origin", "delta"))
-    if len(origin) == len(delta) == 3:
-        for axis, (first, step) in enumerate(zip(origin.tolist(), delta.tolist(), strict=True)):
-            found.axes[-1 - axis] = Axis("xyz"[axis], Extent(first - step / 2, step))
+    numbers = [number for number, axis in enumerate(found.axes) if axis.role != "t"][-3:]
+    axes = [found.axes[number] for number in numbers]
+    is_placed = all(axis.extent and not axis.extent.is_counter for axis in axes)
+    if not len(origin) == len(delta) == len(axes) == 3 or is_placed:
+        return
+    found.own_roles = [axis.role for axis in found.axes]
+    for axis, role in zip(axes, order or grid.order_of(axes, [found.shape[n] for n in numbers]) or "", strict=False):
+        first, step = (float(each["xyz".index(role)]) for each in (origin, delta))
+        axis.role = role
+        if not axis.extent or axis.extent.is_counter:
+            axis.extent = Extent(first - step / 2, step)
 
 
 def _ome(variable: Variable, found: Described) -> None:
@@ -286,5 +298,12 @@ def _ome(variable: Variable, found: Described) -> None:
             first, step = first * change.get("scale", 1) + change.get("translation", 0), step * change.get("scale", 1)
         for number, stated in enumerate(image["axes"]):
             name, units = (stated, "") if isinstance(stated, str) else (stated["name"], stated.get("unit", ""))
+            role = "t" if not isinstance(stated, str) and stated.get("type") == "time" else role_of(name)
             extent = Extent(float(first[number] - step[number] / 2), float(step[number]), units)
-            found.axes[number] = replace(found.axes[number], role=role_of(name), extent=extent, name=name)
+            axis = found.axes[number] = replace(found.axes[number], role=role, extent=extent, name=name)
+            is_counter = not first[number] and (
+                extent.is_counter or (found.shape[number] == 1 and found.time is not None)
+            )
+            if role == "t" and axis.times is None and not is_counter:
+                axis.times = first[number] + step[number] * np.arange(found.shape[number])
+                axis.time_units, axis.has_own_start = units, not first[number]

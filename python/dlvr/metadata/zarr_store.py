@@ -5,7 +5,6 @@ from __future__ import annotations
 import base64
 import contextlib
 import functools
-import itertools
 import math
 import struct
 import sys
@@ -20,13 +19,11 @@ import numpy.typing as npt
 from ..encoding import Encoding
 from ..errors import BadVolume
 from ..pieces import Box, boxes, chunks_meeting
+from .chunk_faces import is_cut_off
 from .described import LazyArray, as_slices
 from .source_reads import Reads
 from .unwritten import breaks_off, has_unwritten_zeros, is_fill
 from .variable import Variable
-
-# A field is cut off at a face if it has this many values there, and this share of those that it has two layers within.
-_LEAST_CUT_VALUES, _LEAST_CUT_SHARE = 12, 0.8
 
 _MOST_CHUNKS_LISTED = 65536  # A small slice of a huge archive must not wait for a list of all the rest.
 
@@ -40,13 +37,19 @@ _NO_FILL_VALUE = (
 )
 
 
-def _groups_above(array: Any) -> list[Any]:
+def group_at(store: Any, path: str) -> Any:
+    """zarr 3 prefers consolidated metadata, which is a copy that later writers leave as it was."""
     import zarr
 
+    is_local = type(store).__name__ == "LocalStore"  # Not every other store can be listed without it.
+    return zarr.open_group(store, path=path, mode="r", **({"use_consolidated": False} if is_local else {}))
+
+
+def _groups_above(array: Any) -> list[Any]:
     groups = []
     for parent in PurePosixPath(array.path).parents:
         with contextlib.suppress(ValueError, FileNotFoundError):  # An array need not be in a group.
-            groups.append(zarr.open_group(array.store, path="/".join(parent.parts), mode="r"))
+            groups.append(group_at(array.store, "/".join(parent.parts)))
     return groups
 
 
@@ -135,14 +138,6 @@ def _guarded(array: Any) -> LazyArray:
     return LazyArray(array.shape, array.dtype, read)
 
 
-def _is_cut_off(values: LazyArray, stored: Box, axis: int, side: int) -> bool:
-    """Whether the field meets one face of a chunk without thinning out, as it would before a background."""
-    face = stored[axis].start if side < 0 else stored[axis].stop - 1
-    layers = face, min(max(face - 2 * side, 0), values.shape[axis] - 1)
-    outer, inner = (values[(*stored[:axis], slice(at, at + 1), *stored[axis + 1 :])] for at in layers)
-    return bool(outer.sum() >= max(_LEAST_CUT_VALUES, _LEAST_CUT_SHARE * inner.sum()))
-
-
 def _hidden_chunks(array: Any) -> Sequence[int] | None:
     """The shape of the innermost, if its shards are nested or transposed, so that their index does not show them."""
     codecs, order, found = list(getattr(getattr(array, "metadata", None), "codecs", ())), np.arange(array.ndim), []
@@ -169,17 +164,14 @@ def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
     has_background = any(is_fill(values[chunks[index]], fill).any() for index in filter(is_stored, chunks))
     if array.fill_value is None or not has_background:
         return True
-    is_field = LazyArray(array.shape, bool, lambda key: ~is_fill(values[key], fill))
     for index in filter(is_stored, chunks):
         stored = values[tuple(slice(n * side, n * side + side) for n, side in zip(index, array.chunks, strict=True))]
         if stored.tobytes() == np.full_like(stored, fill).tobytes():  # -0.0 is not 0.
             return True
-        # A mask, such as a coast or the ground, need not thin out.
-        for axis, side in itertools.product(range(len(index)), (-1, 1) if is_data(fill) else ()):
-            other = (*index[:axis], index[axis] + side, *index[axis + 1 :])
-            if other in chunks and not is_stored(other) and _is_cut_off(is_field, chunks[index], axis, side):
-                return True
-    return False
+    is_field = LazyArray(array.shape, bool, lambda key: ~is_fill(values[key], fill))
+    return is_cut_off(
+        is_field, chunks, {index for index in chunks if not is_stored(index)}, is_masked=not is_data(fill)
+    )
 
 
 def may_lack_chunks(array: Any) -> bool:

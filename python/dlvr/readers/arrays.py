@@ -12,6 +12,7 @@ from ..errors import BadVolume
 from ..metadata import classic_netcdf
 from ..metadata.described import Described, LazyArray
 from ..metadata.hdf5 import LinkedArray, require_no_mesh_blocks
+from ..metadata.zarr_store import group_at
 from .raw_array import RawArray
 from .vtk_grids import read_hdf5_vtk
 
@@ -116,8 +117,9 @@ def read_zarr(path: Path) -> dict[str, Any]:
         if isinstance(node, zarr.Array):
             yield name, node
         else:
-            for child in sorted(node.keys()):
-                yield from walk(f"{name}/{child}".lstrip("/"), node[child])
+            group = group_at(node.store, node.path)
+            for child in sorted(group.keys()):
+                yield from walk(f"{name}/{child}".lstrip("/"), group[child])
 
     if (path / "zarr.json").exists() and zarr.__version__.startswith("2."):
         raise BadVolume(f"it is Zarr v3, which needs zarr 3 or later, not {zarr.__version__}")

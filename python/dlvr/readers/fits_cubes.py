@@ -5,6 +5,7 @@ from __future__ import annotations
 import bz2
 import gzip
 import lzma
+import re
 import warnings
 import zlib
 from pathlib import Path
@@ -23,6 +24,8 @@ _SIGN_BIT = 1 << 63
 _USUAL_BLANK = 1 - (1 << 31)
 
 _SPECTRAL_KINDS = "FREQ", "ENER", "WAVN", "VRAD", "WAVE", "VOPT", "ZOPT", "AWAV", "VELO", "BETA", "FELO"
+_TIME_SCALES = "UTC", "TAI", "IAT", "TT", "TDT", "ET", "UT1", "UT", "GMT", "GPS", "TCG", "TCB", "TDB", "LOCAL"
+_OF_AXES = re.compile(r"(NAXIS|CTYPE|CUNIT|CRVAL|CRPIX|CDELT|CROTA|P[VS](?=\d+_)|PC|CD)(\d+)(?:_(\d+))?")
 
 UNPACKERS: dict[bytes, Any] = {b"\x1f\x8b": gzip.open, b"BZh": bz2.open, b"\xfd7zXZ": lzma.open}
 
@@ -87,14 +90,56 @@ def _values(stored: Any, header: Any) -> Described:
     return Described(stored, Encoding(tuple(fills), scale=scale, offset=offset))
 
 
+def _kind(header: Any, n: int) -> str:
+    return str(header.get(f"CTYPE{n}", "")).strip()
+
+
+def _is_time(header: Any, n: int) -> bool:
+    """Its kind may go on, as TT(TAI) and UTC--TAB do."""
+    kind = _kind(header, n).upper()
+    return kind == "TIME" or (header["NAXIS"] > 3 and re.split("[-(]", kind)[0] in ("TIME", *_TIME_SCALES))
+
+
+def _renumbered(header: Any, order: list[int]) -> Any:
+    """With the axes that `order` lists as 1, 2, 3 and so on."""
+    new = {str(old): str(n) for n, old in enumerate(order, 1)}
+    cards = []
+    for key, value in header.items():
+        if found := _OF_AXES.fullmatch(key):
+            name, first, second = found.groups()
+            second = new.get(second, second) if name in ("PC", "CD") else second
+            cards.append((name + new.get(first, first) + (f"_{second}" if second else ""), value))
+    return type(header)([("NAXIS", len(order)), *cards])
+
+
 def _place(found: Described, header: Any) -> None:
+    """Time, and a single value of something other than a length, may come before the axes in space."""
+
+    def is_aside(n: int) -> bool:
+        is_other = _kind(header, n).upper() not in ("", "LINEAR") and not role_of(_kind(header, n))
+        return _is_time(header, n) or (is_other and found.shape[-n] == 1)
+
+    numbers = list(range(1, len(found.shape) + 1))
+    if sum(not is_aside(n) for n in numbers) < 3 or not any(map(is_aside, (1, 2, 3))):
+        _place_first_three(found, header)
+        return
+    order = sorted(numbers, key=is_aside)
+    shape = tuple(found.shape[-n] for n in reversed(order))
+    in_order = Described(np.broadcast_to(0, shape))
+    _place_first_three(in_order, _renumbered(header, order))
+    found.irregularity = in_order.irregularity
+    for n, axis in zip(order, reversed(in_order.axes), strict=True):
+        found.axes[-n] = axis
+
+
+def _place_first_three(found: Described, header: Any) -> None:
     """Only linear axes place a cube in space. The sky stays as it is stored, and a spectrum is made to rise."""
     from astropy.wcs import WCS
 
     count = len(found.shape)
-    kinds = [str(header.get(f"CTYPE{n}", "")).strip() for n in (1, 2, 3)]
+    kinds = [_kind(header, n) for n in (1, 2, 3)]
     has_axes = any(key in header for n in (1, 2, 3) for key in (f"CDELT{n}", f"CD{n}_{n}", f"CTYPE{n}"))
-    if not has_axes and all(header.get(f"PC{n}_{n}", 1) == 1 for n in (1, 2, 3)):
+    if not has_axes and all(header.get(f"PC{n}_{n}", 1) == 1 and not header.get(f"CRVAL{n}") for n in (1, 2, 3)):
         return
     if any(kind.upper() not in ("", "LINEAR") and role_of(kind) not in ("x", "y", "z") for kind in kinds):
         if any(role_of(kind) == "angle" for kind in kinds):
@@ -102,9 +147,8 @@ def _place(found: Described, header: Any) -> None:
         else:
             found.axes[-1] = Axis(extent=Extent(0, 1))  # Not all have one, so the user hears that there is no scale.
             for n in range(1, count + 1):
-                kind = str(header.get(f"CTYPE{n}", "")).strip()
                 step = header.get(f"CD{n}_{n}", header.get(f"CDELT{n}", 1) * header.get(f"PC{n}_{n}", 1))
-                if step < 0 and kind.upper().startswith(_SPECTRAL_KINDS):
+                if step < 0 and _kind(header, n).upper().startswith(_SPECTRAL_KINDS):
                     found.axes[-n] = Axis(extent=Extent(0, -1))
                     break
         return
@@ -142,13 +186,16 @@ def _find_time(found: Described, header: Any) -> None:
     found.time = float(time) if isinstance(time := header.get("TIME"), int | float) else None
     found.time_units = "" if found.time is None else str(header.get("TIMEUNIT", ""))
     for n in range(1, len(found.shape) + 1):
-        if str(header.get(f"CTYPE{n}", "")).strip().upper() == "TIME":
+        if _is_time(header, n):
             step = header.get(f"CD{n}_{n}", header.get(f"CDELT{n}", 1) * header.get(f"PC{n}_{n}", 1))
             pixels = np.arange(found.shape[-n]) + 1.0 - header.get(f"CRPIX{n}", 0)
             starts = [f" since {key} {header[key]}" for key in header if key.startswith(("MJDREF", "JDREF", "DATEREF"))]
             units = header.get(f"CUNIT{n}", header.get("TIMEUNIT", "s")) + "".join(starts)
-            times = header[f"CRVAL{n}"] + step * pixels if f"CRVAL{n}" in header else None
-            found.axes[-n] = Axis("t", times=times, time_units=units)
+            has_start, has_step = f"CRVAL{n}" in header, len(pixels) > 1 and (step != 1 or f"CUNIT{n}" in header)
+            is_linear = not _kind(header, n).upper().endswith(("-TAB", "-LOG"))
+            times = header.get(f"CRVAL{n}", 0) + step * pixels if is_linear and (has_start or has_step) else None
+            has_own_start = times is not None and not starts and not (has_start and _kind(header, n).upper() == "TIME")
+            found.axes[-n] = Axis("t", times=times, time_units=units, has_own_start=has_own_start)
 
 
 def read_fits(path: Path) -> dict[str, Described]:

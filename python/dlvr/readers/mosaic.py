@@ -27,13 +27,22 @@ _ROUNDING, _ROUNDING_OF_FLOAT32 = 1e-12, 5e-7  # Two ranks may compute a point t
 _kept: weakref.WeakKeyDictionary[FileArray, Any] = weakref.WeakKeyDictionary()  # The oldest first.
 
 
+def forget_small_pieces() -> None:
+    """For a reading that is to show changes. No stamp shows those to a store's chunks, or to a mapped file."""
+    _kept.clear()
+
+
+def _all_of(array: FileArray) -> Any:
+    return as_numpy(array[tuple(slice(0, size) for size in array.shape)])
+
+
 def _read(array: Any, key: Any) -> Any:
     """Many boxes meet each piece, and a small file takes longer to open than to read."""
     is_small = math.prod(array.shape) * np.dtype(array.dtype).itemsize <= _SMALL_PIECE_BYTES
     if not (is_small and isinstance(array, FileArray)):
         return as_numpy(array[key])
     if (whole := _kept.get(array)) is None:
-        whole = _kept[array] = as_numpy(array[tuple(slice(0, size) for size in array.shape)]).copy()
+        whole = _kept[array] = _all_of(array).copy()
         for old in filter(None, (each() for each in _kept.keyrefs()[:-_SMALL_PIECES_KEPT])):
             _kept.pop(old, None)
     array.require_unchanged()
@@ -65,6 +74,10 @@ class _Mosaic:
             is_owned[place] |= owns
         return values if values.mask.any() else values.data
 
+    def has_changed(self) -> bool:
+        arrays = (piece.array for piece in self._pieces if isinstance(piece.array, FileArray))
+        return any((kept := _kept.get(it)) is not None and kept.tobytes() != _all_of(it).tobytes() for it in arrays)
+
     def is_unwritten(self, key: Any, is_data: Callable[[Any], bool]) -> bool:
         return any(piece.is_unwritten(own, is_data) for piece, own, _ in self._meeting(key))
 
@@ -77,6 +90,11 @@ class _Mosaic:
             cuts = map(slice, *(np.array([lows[n], highs[n]]) - self._lows[n] + self._margin).tolist())
             own = tuple(cut if kept else cut.start for cut, kept in zip(cuts, is_kept, strict=True))
             yield self._pieces[n], own, tuple(map(slice, (lows[n] - start)[is_kept], (highs[n] - start)[is_kept]))
+
+
+def has_changed_piece(array: Any) -> bool:
+    """Whether it is joined, and a small piece that is kept in memory is no longer what its file holds."""
+    return isinstance(array, _Mosaic) and array.has_changed()
 
 
 def _require_no_gap(pieces: Sequence[Described], lows: Table, highs: Table) -> None:

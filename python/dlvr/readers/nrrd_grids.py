@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import gzip
 import io
 from pathlib import Path
@@ -17,7 +18,7 @@ from .raw_array import RawArray
 from .vtk_grids import is_last_number_whole
 
 
-def _axis(header: dict[str, Any], number: int) -> Axis:
+def _axis(header: dict[str, Any], number: int, *, has_no_steps: bool = False) -> Axis:
     """By the fields that have one entry for each axis. NRRD's default is that values lie in cells."""
 
     def entry(*names: str, absent: Any = np.nan) -> Any:
@@ -34,13 +35,41 @@ def _axis(header: dict[str, Any], number: int) -> Axis:
     at_nodes = entry("centerings", "centers") == "node"
     if not np.isfinite(step):
         step = (high - low) / max(header["sizes"][number] - at_nodes, 1)
-    if not np.isfinite(step):
-        return Axis(role, name=name)
     size = header["sizes"][number]
+    if not np.isfinite(step) and role == "t":
+        times = np.array([low]) if size == 1 and np.isfinite(low) else None
+        return Axis(role, None, times, entry("units", absent=""), name)
+    if not np.isfinite(step):
+        if not has_no_steps or np.isnan([low, high, in_space("space origin", np.nan)]).all():
+            return Axis(role, name=name)
+        step = 1.0
     start = low - at_nodes * step / 2 if np.isfinite(low) else high + at_nodes * step / 2 - size * step
     start = next(filter(np.isfinite, (start, in_space("space origin", np.nan) - step / 2)), -step / 2)
     units, centres = entry("units", absent="") or in_space("space units", ""), start + step * (np.arange(size) + 0.5)
     return Axis(role, Extent(float(start), float(step), units), centres, units, name)
+
+
+def _find_time(found: Described, header: dict[str, Any]) -> None:
+    """It may be the fourth dimension of its space, a list such as 3D Slicer writes, or a key of its own."""
+    with contextlib.suppress(KeyError, ValueError):
+        found.time = time if np.isfinite(time := float(header["time"])) else None
+    is_timed_space = header.get("space", "").lower().endswith(("-time", "rast", "last", "lpst"))
+    start, units = [*header.get("space origin", [])[3:], np.nan][0], [*header.get("space units", [])[3:], ""][0]
+    if is_timed_space and np.isfinite(start) and start:
+        found.time, found.time_units = float(start), units
+    for number, size in enumerate(header["sizes"]):
+        axis, direction = found.axes[-1 - number], [*header.get("space directions", [])[number:], None][0]
+        step = np.nan_to_num(direction[3]) if direction is not None and len(direction) == 4 else 0
+        if step and (is_timed_space or axis.role == "t"):
+            if np.nan_to_num(direction[:3]).any():
+                found.irregularity = TURNED
+                continue
+            axis.role, axis.times, axis.time_units = "t", np.nan_to_num(start) + step * np.arange(size), units
+            axis.has_own_start = not np.nan_to_num(start)
+        elif axis.role == "t" and header.get(f"axis {number} index type") == "numeric":
+            listed = np.array(header.get(f"axis {number} index values", "").split(), float)
+            if len(listed) == size:
+                axis.times, axis.has_own_start = listed, not listed[0]
 
 
 def _encoding(header: dict[str, Any], dtype: np.dtype[Any]) -> Encoding:
@@ -99,6 +128,8 @@ def read_nrrd(path: Path) -> dict[str, Described]:
     if others:
         raise BadVolume(f"it has an axis of kind {others.pop()}, but a dataset is one scalar field. Slice it first.")
     axes, irregularity = [_axis(header, number) for number in range(array.ndim)], ""
+    if not any(axis.extent for axis in axes if axis.role != "t"):  # It may still say where it begins.
+        axes = [_axis(header, number, has_no_steps=True) for number in range(array.ndim)]
     directions = enumerate(header.get("space directions", []))
     steps = {number: step[:3] for number, step in directions if step is not None and np.nan_to_num(step[:3]).any()}
     if steps:
@@ -112,6 +143,7 @@ def read_nrrd(path: Path) -> dict[str, Described]:
             axes[number] = axis
     field, units = header.get("content", ""), header.get("sample units", header.get("sampleunits", "")).strip('"')
     found = Described(array, _encoding(header, array.dtype), axes[::-1], irregularity, field=field, units=units)
+    _find_time(found, header)
     found.other_files = [str(values_path)]
     if header["encoding"].lower() == "raw":
         offset = values_path.stat().st_size - array.nbytes

@@ -238,4 +238,6 @@ def from_yt(
         place |= {key: getattr(grid, key).to_value(length_units).tolist() for key in ("origin", "spacing")}
     found.units, found.time = str(grid.units), float(dataset.current_time)
     found.time_units = str(dataset.current_time.units)
-    return Volume(found, field=grid.field[1], length_units=length_units, **place)
+    fluid, found.field = grid.field
+    found.group = "gas" if dataset.field_info.field_aliases.get(("gas", found.field)) == grid.field else fluid
+    return Volume(found, length_units=length_units, **place)

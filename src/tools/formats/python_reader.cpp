@@ -93,6 +93,7 @@ class PythonVolume final : public VolumeSource {
   void read(const IndexBox& box, std::span<float> values) const override {
     if (!values.empty()) reader_->ask({timestep_, box.low, box.high}, values);
   }
+  void forget_what_was_read() const override { reader_->ask("afresh"); }
 
  private:
   std::shared_ptr<PythonReader> reader_;

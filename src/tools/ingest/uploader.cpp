@@ -166,6 +166,7 @@ void Uploader::clear_last_block(Timestep& timestep) {
   const auto voxels = std::make_shared<HeldBox>(*timestep.source, upload_box(geometry(), last));
   note_as_read(timestep, last[0], fingerprints_of(*voxels, geometry(), last)[0]);
   if (!timestep.source->is_formula()) {
+    timestep.source->forget_what_was_read();
     comparer_->require_unchanged(number, *timestep.source, timestep.as_read, [this] { renew_grants(); });
   }
   if (share_.count > 1) comparer_->compare_others(number, *timestep.source);

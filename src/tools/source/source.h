@@ -17,6 +17,9 @@ class VolumeSource {
   // Two formulas that differ do so nearly everywhere, so a sample tells them apart.
   virtual bool is_formula() const { return false; }
 
+  // Later reads go to its files again, if it has kept any of them in memory.
+  virtual void forget_what_was_read() const {}
+
   // Fills `values` with `box`, which lies inside the volume, x fastest. Throws a Fault if a file cannot be read.
   virtual void read(const IndexBox& box, std::span<float> values) const = 0;
 };
