@@ -78,12 +78,28 @@ CatalogMemory::CatalogMemory(Context& context)
   context.recollection = {.deleted = {seen_.deleted().begin(), seen_.deleted().end()},
                           .is_blank = seen_.catalog() == 0 || seen_.is_blank()};
   context.catalog.on_edition([this] {
+    if (first_revision_ == 0) exit_if_foreign(context_.catalog.directory());
     forget_if_sound();
     if (first_revision_ == 0) first_revision_ = context_.catalog.replica().revision();
     edited_.notify_all();
   });
   context.await_memory = std::bind_front(&CatalogMemory::await_noted, this);
   spawn(context.node.loop(), restart_if_gone_back_early(context));
+}
+
+// Holders are known by name, so another cluster's revocations would shut this one's holders out for good. A back-up
+// from before a new site names other authorities too, but this gateway has run on its catalog.
+void CatalogMemory::exit_if_foreign(const Directory& directory) const {
+  if (seen_.authority() != authority_ || directory.authorities.empty() || directory.authorities.contains(authority_))
+    return;
+  const auto is_this_one = [&](ClusterId catalog) { return std::to_string(catalog) == directory.identity; };
+  if (is_this_one(seen_.catalog()) || std::ranges::any_of(seen_.former_catalogs(), is_this_one)) return;
+  spdlog::error(
+      "the catalog was restored from another cluster's backup: restore the right one. If it is this cluster's, from "
+      "before a new site, empty {}",
+      context_.node.config().data_dir.string());
+  spdlog::default_logger()->flush();
+  std::_Exit(1);
 }
 
 void CatalogMemory::forget_if_sound() {
