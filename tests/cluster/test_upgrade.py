@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness import Cluster, StartCluster, manifest_of, wait_for
+from harness import Cluster, StartCluster, dlvr, manifest_of, wait_for
 from record_release import BLOCK, DRAINED, DRAINING, GRID
 from test_revocations_at_upgrades import DIRECTORY, ask_etcd
 from uploads import Noise, copies_on, status_of
@@ -120,3 +120,9 @@ def test_holders_that_0_3_0_drained_are_not_filled_again(start_cluster: StartClu
     cluster.run("drain", "--cancel", DRAINING)
     Noise(cluster, name="later").put_all()
     assert copies_on(cluster, cluster.node(DRAINED)) == 0 < copies_on(cluster, cluster.node(DRAINING))
+
+
+def test_this_build_does_not_pass_for_a_release() -> None:
+    """Or `dlvr up` would add nodes to a cluster that still runs that release."""
+    released = [archive.name.removesuffix(".tar.xz") for archive in RELEASES.glob("*.tar.xz")]
+    assert "0.4.0" in released and dlvr("--version").stdout.strip() not in released
