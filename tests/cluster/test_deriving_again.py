@@ -38,6 +38,18 @@ def test_a_repeat_restores_blocks_that_have_lost_all_their_copies(cluster, clien
     np.testing.assert_array_equal(client.voxels("twice"), 2 * VALUES)
 
 
+def test_a_derived_dataset_has_only_its_expressions_values(cluster, client):
+    for step in 1, 2:
+        client.append("rho", step + VALUES, first_timestep=step)
+    client.derive("twice", "2 * rho", timesteps=[0])
+    other = cluster.call("PUT", "/v1/datasets/twice/timesteps/1/blocks/0", np.full((24, 24, 24), 7, "f4").tobytes())
+    assert other.status == 409 and "derived as 2 * rho" in other.json()["message"]
+    with pytest.raises(dlvr.Refused, match="derived as"):
+        client.append("twice", dlvr.Volume(VALUES, fill_values=[np.nan]), first_timestep=3)
+    assert client.derive("twice", "2 * rho")["timesteps"] == 3
+    np.testing.assert_array_equal(client.voxels("twice", timestep=1), 2 * (1 + VALUES))
+
+
 def test_lost_blocks_are_not_restored_with_other_bits_than_an_earlier_release_gave_them(cluster, client):
     ones, path = np.ones((16, 16, 16), "f4"), "/v1/datasets/ten"
     client.upload("one", ones, block=16)

@@ -50,6 +50,14 @@ NoTime no_time_for_catalog(FrameLimit frame) {
   return NoTime(std::clamp(2 * frame.limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
 }
 
+// A repeated derivation takes every saved block for its own. Only an upload can restore the bits of an earlier release.
+void require_takes_uploads(const Dataset& dataset) {
+  if (dataset.arithmetic == 0) return;
+  throw Fault(
+      FaultKind::conflict, "dataset_exists",
+      "expression: the dataset was derived as " + dataset.expression + ", and takes no uploads. Derive it again.");
+}
+
 FactsCache::Room room_for_summaries(const NodeConfig& config) {
   return {static_cast<size_t>(config.gateway.summaries_mb) << 20, config.data_dir / "summaries-1",
           static_cast<uint64_t>(config.gateway.summaries_disk_mb) << 20};
@@ -333,11 +341,13 @@ Async<DatasetState> DataService::create_dataset(Dataset description, Permit perm
   co_return co_await state_of(parts_->context, created);
 }
 
-Async<std::pair<DatasetState, uint32_t>> DataService::append(std::string name, AppendRequest request, Permit permit) {
+Async<std::pair<DatasetState, uint32_t>> DataService::append(std::string name, AppendRequest request, Filler filler,
+                                                             Permit permit) {
   co_await parts_->context.catalog.catch_up();
   co_await parts_->recovery.await_first_pass();
   co_await parts_->recovery.require_back(name, 0);
   const DatasetPtr dataset = parts_->context.known_dataset(name, 0);
+  if (filler == Filler::uploads) require_takes_uploads(dataset->description);
   co_await parts_->recovery.require_open(dataset);
   const auto grown = co_await append_timesteps(parts_->context, std::move(name), std::move(request), permit);
   DatasetState state = co_await state_of(parts_->context, grown.first);
@@ -426,6 +436,7 @@ Async<void> DataService::save_block(BlockPath path, std::string upload, Permit p
   co_await parts_->context.catalog.catch_up();
   co_await parts_->recovery.require_back(path.dataset, path.timestep, path.dataset_id);
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
+  require_takes_uploads(dataset->description);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
   const BlockId last = path.last.value_or(path.block);
   co_await require_not_forgotten(parts_->context, parts_->recovery, target,

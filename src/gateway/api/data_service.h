@@ -91,8 +91,10 @@ class DataService {
   AwaitedSummaries fetch_summaries(const std::string& dataset, std::optional<uint32_t> timestep);
 
   Async<DatasetState> create_dataset(Dataset description, Permit permit);
+  enum class Filler { uploads, derivation };
   // Also gives the number of the first of the timesteps.
-  Async<std::pair<DatasetState, uint32_t>> append(std::string name, AppendRequest request, Permit permit);
+  Async<std::pair<DatasetState, uint32_t>> append(std::string name, AppendRequest request, Filler filler,
+                                                  Permit permit);
   // Never from memory.
   Async<DatasetState> dataset(BlockPath path);
   Async<Listing<DatasetState>> describe(BlockPath path);

@@ -155,7 +155,7 @@ Async<Answer> post_derivation(Call& call) {
     path.dataset_id = created.id;
   }
   call.permit.narrow({.dataset = path.dataset_id, .is_given_up = hang_up_of(call.caller)});
-  if (growth) co_await data.append(path.dataset, *growth, call.permit);
+  if (growth) co_await data.append(path.dataset, *growth, DataService::Filler::derivation, call.permit);
   for (size_t n = 0; n < derivation.timesteps.size(); ++n) {
     path.timestep = derivation.timesteps[n];
     const std::function tick = [&](double done) {

@@ -148,7 +148,8 @@ Async<Answer> put_dataset(Call& call) {
 Async<Answer> append_timesteps(Call& call) {
   const auto parse = [&] { return AppendRequest(parse_json(call.body, "the request")); };
   AppendRequest request = co_await call.off_loop(parse);
-  const auto grown = co_await call.api.data.append(call.names[0], std::move(request), call.permit);
+  const auto grown =
+      co_await call.api.data.append(call.names[0], std::move(request), DataService::Filler::uploads, call.permit);
   const auto write = [&] {
     Json json = to_json(grown.first);
     json["first_timestep"] = grown.second;
