@@ -17,7 +17,7 @@ import pytest
 import websocket
 
 import dlvr
-from harness import Cluster, Json, StartCluster, manifest_of, wait_for
+from harness import Cluster, Json, StartCluster, manifest_of, pause_together, wait_for
 from harness import dlvr as run_dlvr
 from recording import Exchange, User
 from uploads import Noise
@@ -206,8 +206,7 @@ def test_a_request_that_waited_unread_for_too_long_is_not_refused(cluster: Clust
 
     for _ in range(5 if pongs else 1):  # A busy gateway may miss its moment to refuse.
         with contextlib.closing(websocket.create_connection(url, 8, subprotocols=["dlvr", cluster.token])) as stream:
-            for node in gateway, *cluster.holders:
-                node.pause()
+            pause_together([gateway, *cluster.holders])
             try:
                 stream.send(json.dumps(request | {"seq": 0}))
                 time.sleep(0.5)

@@ -177,6 +177,7 @@ TEST_F(Endings, TheSuggestedLimitDoesForASketchThatCompressesBadly) {
   png_bytes = 1'800'000;
   request_on(stream, std::nullopt, 400, 1000);
   run_for(150ms, none_answers);
+  EXPECT_THAT(open_tasks(), IsEmpty());
   const Duration suggested = delivered.at(0).retry_limit_ms * 1ms;
   const Time due = now + suggested + kGraceMs * 1ms;
   request_on(stream, std::nullopt, suggested / 1ms, 1000);
@@ -184,6 +185,14 @@ TEST_F(Endings, TheSuggestedLimitDoesForASketchThatCompressesBadly) {
   ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal, Received::final));
   EXPECT_THAT(delivered[1].manifest.levels, Each(testing::Ne(kMissing)));
   EXPECT_LT(delivered[1].at + from_seconds(png_bytes / client_bytes_per_s), due);
+}
+
+TEST_F(Endings, ASketchThatCannotBeTriedInTimeIsRefusedAtOnceAndOrdersNothing) {
+  client_bytes_per_s = 625e3;
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.round_trip = 160ms;
+  request_on(stream, std::nullopt, 1000, 1000);
+  EXPECT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal));
+  EXPECT_THAT(sent, IsEmpty());
 }
 
 TEST_F(Endings, AnUnseenLooksSketchIsJudgedByItsRealSizeIfItComesSoon) {
@@ -200,8 +209,14 @@ TEST_F(Endings, ASketchThatFailsItsTrialIsRefusedInTimeWithALimitThatCarriesIt) 
   request_on(stream, std::nullopt, 1000, 1000);
   run_for(150ms, all_draw);
   ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal));
-  EXPECT_GT(delivered[0].retry_limit_ms, 1000 * png_bytes / client_bytes_per_s);
   EXPECT_THAT(open_tasks(), IsEmpty());
+  const Duration suggested = delivered[0].retry_limit_ms * 1ms;
+  const Time due = now + suggested + kGraceMs * 1ms;
+  request_on(stream, std::nullopt, suggested / 1ms, 1000);
+  run_for(due - now, all_draw);
+  ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal, Received::final));
+  EXPECT_THAT(delivered[1].manifest.levels, Each(testing::Ne(kMissing)));
+  EXPECT_LT(delivered[1].at + from_seconds(png_bytes / client_bytes_per_s), due);
 }
 
 TEST_F(Endings, ASketchThatWouldWaitTooLongOnAFullLinkIsRefused) {
