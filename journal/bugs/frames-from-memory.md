@@ -7,7 +7,7 @@ And a frame that named no timestep got timestep 1, though timestep 0 had been co
 
 **Cause.** A holder's word that it lacks a copy was taken for a loss, whatever the age of the record. The first ready timestep was read from the replica as it was.
 
-**Fix.** While the catalog is out of reach, an absent copy is no event, and nor is work that came back when its colours were to be borrowed. If that leaves a block of the sketch with no holder, the frame is refused
+**Fix.** While the catalog is out of reach, an absent copy is no event, and nor are [colours that no lender has](failed-loans-were-timeouts.md). If that leaves a block of the sketch with no holder, the frame is refused
 with `from_memory`, which clients take to another gateway. If only finer levels are missing, the frame keeps its whole, coarser picture, limited by `gateway`.
 
 **What failed.** A default timestep other than 0 was chosen only after catching up. A model testing the storage then had all 15 such frames refused with a healthy catalog 70 ms away, and all 16 with one that was down, where frames are promised.

@@ -5,7 +5,7 @@
 **Cause.** The gateway named no lender if each holder of a block's colours was down or had no open port. The drawing holder then answered that its copy was absent, which counts as its own failure.
 
 **Fix.** Colours are borrowed through a relay too, so a closed port leaves no hole. Where all their holders are down, the events name those three, as work that was never sent.
-A loan that was tried and did not come is a `timeout` of the drawing holder, as before.
+Loans that were tried and did not come were [mended later](failed-loans-were-timeouts.md).
 
 **What would not do.** Only changing the names in the event: a holder with no open port has not failed either.
 

@@ -12,5 +12,4 @@
 
 **Test.** `test_spare_copies.py`. None shows `holder_busy`.
 
-**Still open.** Frames and derivations wait until repair has recorded the spare. A frame reports the hole truly, and `test_spare_copies.py` has it as an expected failure.
-To put the spare in a home's place would break the manifest's rule that unsent work names all three holders on record, so the planner needs a fourth candidate. That was not tried.
+**Still open.** Derivations wait until repair has recorded the spare. [Frames](spare-copy-was-not-drawn.md) no longer do.

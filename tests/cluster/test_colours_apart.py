@@ -2,14 +2,23 @@
 
 from __future__ import annotations
 
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
 import numpy as np
+import pytest
 
 import dlvr
-from harness import Cluster, Node, StartCluster, afresh
+from harness import Cluster, Json, Node, StartCluster, afresh, manifest_of
 from test_cuts_and_surfaces import violations
 from test_derived import loaded
 from test_dialling_out import close_ports
 from test_two_fields import VIEW, homes_of
+from test_unheard_holders import NO_REPAIR
+
+FOG = {"scale": "linear", "unit_length": 32, "points": [[0, 1, 1, 1, 0.5]]}
+IN_FULL = {"dataset": "density", "colour_by": "speed", "transfer": FOG, "limit_ms": 60_000, "full_detail": True}
 
 
 def draw(cluster: Cluster) -> dlvr.Frame:
@@ -42,19 +51,89 @@ def test_they_come_from_holders_with_no_port_and_only_those_are_blamed_once_down
     assert all(blamed_for(each, frame, cluster) <= lenders for each in visible)
 
 
+def load_on(cluster: Cluster, name: str, homes: list[Node], side: int = 32) -> None:
+    """One block of noise."""
+    others = [holder for holder in cluster.holders if holder not in homes]
+    for holder in others:
+        holder.kill()
+    cluster.wait_until_serving()
+    values = np.random.default_rng(len(name)).uniform(0.5, 2, (side,) * 3).astype("f4")
+    dlvr.Client.local(cluster.dir).upload(name, values, block=side, progress=False)
+    for holder in others:
+        holder.restart()
+    cluster.wait_until_serving()
+
+
+def packs_of(holder: Node) -> set[Path]:
+    return set(holder.dir.rglob("*.blocks"))
+
+
+def lose(cluster: Cluster, packs: dict[Node, set[Path]]) -> None:
+    """All at once, or repair would copy them back."""
+    for holder in packs:
+        holder.kill()
+    for holder, own in packs.items():
+        assert own
+        for pack in own:
+            pack.unlink()
+        holder.restart()
+    cluster.wait_until_serving()
+
+
+def manifest_in_full(cluster: Cluster, width: int = 64) -> Json:
+    answer = cluster.call("POST", "/v1/frames", IN_FULL | {"width": width})
+    assert answer.status == 200, answer
+    return manifest_of(answer.body)
+
+
 def test_they_come_in_full_over_links_that_need_many_seconds(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "region_copies=0,0,0")
-    client, random = dlvr.Client.local(cluster.dir), np.random.default_rng(0)
-    for name, absent in ("density", cluster.holders[:3]), ("speed", cluster.holders[3:]):
-        for holder in absent:
-            holder.kill()
-        cluster.wait_until_serving()
-        client.upload(name, random.uniform(0.5, 2, (128,) * 3).astype("f4"), block=128, progress=False)
-        for holder in absent:
-            holder.restart()
-        cluster.wait_until_serving()
+    load_on(cluster, "density", cluster.holders[:3], 128)
+    load_on(cluster, "speed", cluster.holders[3:], 128)
     cluster.down()
     cluster.up("--link-mbit", 4)
     request = {"dataset": "density", "colour_by": "speed", "width": 128, "limit_ms": 120_000, "full_detail": True}
     manifest = dlvr.Client.local(cluster.dir).render(request).manifest
     assert manifest["blocks"]["level"] == [0]
+
+
+@pytest.mark.parametrize("lost", ["density", "speed"])
+def test_a_field_that_live_holders_have_lost_is_their_failure_and_no_timeout(
+    start_cluster: StartCluster, lost: str
+) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", *NO_REPAIR)
+    homes = {"density": cluster.holders[:3], "speed": cluster.holders[3:]}
+    for name, holders in homes.items():
+        load_on(cluster, name, holders)
+    lose(cluster, {holder: packs_of(holder) for holder in homes[lost]})
+    manifest = manifest_in_full(cluster)
+    assert manifest["blocks"]["level"] == [-1]
+    events = {(event["kind"], event["holder"]) for event in manifest["events"]}
+    assert events == {("failure", holder.id) for holder in homes[lost]}
+
+
+def test_a_holder_that_has_lost_its_own_borrows_them(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", *NO_REPAIR)
+    both = cluster.holders[2]
+    load_on(cluster, "speed", cluster.holders[2:5])
+    colours = packs_of(both)
+    load_on(cluster, "density", cluster.holders[:3])
+    for holder in cluster.holders[:2]:
+        holder.kill()
+    lose(cluster, {both: colours})
+    assert manifest_in_full(cluster)["blocks"]["level"] == [0]
+
+
+def test_no_work_is_handed_back_because_its_lender_is_busy(start_cluster: StartCluster) -> None:
+    """It takes eight calls of one borrower at a time."""
+    cluster = start_cluster("--set", "region_copies=0,0,0", "--set", "log_level=debug", *NO_REPAIR)
+    load_on(cluster, "density", cluster.holders[:3])
+    load_on(cluster, "speed", cluster.holders[3:])
+    for holder in cluster.holders[1:5]:
+        holder.kill()
+    cluster.wait_until_serving()
+    cluster.fault("slow", cluster.holders[5], 20)
+    with ThreadPoolExecutor(24) as pool:
+        manifests = list(pool.map(partial(manifest_in_full, cluster), range(32, 56)))
+    assert [manifest["blocks"]["level"] for manifest in manifests] == [[0]] * 24
+    assert cluster.holders[0].log.read_text().count("debug: declined") == 0

@@ -1,4 +1,4 @@
-"""A copy that is not on record serves reads and reductions when those on record cannot."""
+"""A copy that is not on record serves reads, reductions and frames when those on record cannot."""
 
 from __future__ import annotations
 
@@ -42,11 +42,5 @@ def test_a_block_is_reduced_from_its_spare_copy_without_repair(noise: Noise) -> 
     assert dlvr.Client.local(noise.cluster.dir).statistics("noise", timestep=0).count == noise.block**3
 
 
-class Hole(Exception):
-    """A frame lacks a block."""
-
-
-@pytest.mark.xfail(strict=True, raises=Hole, reason="frames are planned only on the copies on record")
 def test_a_block_is_drawn_from_its_spare_copy_without_repair(noise: Noise) -> None:
-    if not noise.draws_whole():
-        raise Hole
+    assert noise.draws_whole()

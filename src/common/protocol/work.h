@@ -123,8 +123,10 @@ struct TaskResult {
   ResultKind kind = ResultKind::drawn;
   StripeMask stripes = 0;  // Those in `packed`, whatever the kind.
   std::string packed;
-  float effort = 0;              // What they took.
-  std::vector<BlockId> lacking;  // If it is absent: the task's whole blocks that its holder does not have.
+  float effort = 0;  // What they took.
+  // If it is absent: the task's whole blocks that its holder does not have. If it is declined: those whose colours
+  // neither its holder nor any of its lenders has.
+  std::vector<BlockId> lacking;
 };
 
 // Those that a holder has in memory, and those that its read backlog counts.

@@ -18,6 +18,7 @@
 #include "gateway/blocks/reading.h"
 #include "gateway/blocks/reading_back.h"
 #include "gateway/blocks/saving.h"
+#include "gateway/blocks/spare_finder.h"
 #include "gateway/cluster/family_ties.h"
 #include "gateway/cluster/member_names.h"
 #include "gateway/cluster/status.h"
@@ -250,6 +251,8 @@ struct DataService::Parts {
       return newest && newest->is_complete() && newest->content() == content ? newest->shared_replicas() : nullptr;
     };
     ready.is_from_memory = [this] { return !context.catalog.is_up() || lease.is_catching_up(); };
+    ready.spares_of = [this, of = ready.facts](BlockId block) { return spares.spares_of(*of, block); };
+    ready.seek_spares = [this, of = ready.facts](BlockId block) { return spares.seek(of, block); };
     co_return ready;
   }
 
@@ -267,6 +270,7 @@ struct DataService::Parts {
   Director director;
   DrainChecks drain_checks;
   RegionDirector regions;
+  SpareFinder spares{context};
 };
 
 DataService::DataService(Node& node, asio::thread_pool& workers, std::function<double()> link_bytes_per_s)

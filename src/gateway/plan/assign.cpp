@@ -173,6 +173,9 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::
     };
     if (std::ranges::all_of(entries, is_home)) add(holder, 0);
   }
+  if (found.empty() && piece.size() == 1) {
+    for (const HolderId holder : timestep_.spares_of(ranked_view_.ranking()[entries.front().rank].id)) add(holder, 0);
+  }
   return found;
 }
 
@@ -194,7 +197,7 @@ bool Assigner::is_lost(const Piece& piece) const {
   const TimestepFacts& facts = *timestep_.facts;
   std::array<IndexBox, kLevels> last_cells{};  // In depth order, a region's blocks come together.
   for (const RankedView::Entry& entry : ranked_view_.entries(piece)) {
-    if (has_any(replicas(entry))) return false;
+    if (has_any(replicas(entry)) || has_any(timestep_.spares_of(ranked_view_.ranking()[entry.rank].id))) return false;
     for (Level region = 1; region < kLevels; ++region) {
       IndexBox& cell = last_cells[region];
       if (cell.contains(IndexBox::of(entry.at))) continue;
@@ -358,10 +361,11 @@ Task Assigner::task_for(const PieceEstimate& estimate, std::shared_ptr<const std
   const TimestepFacts& facts = *timestep_.facts;
   for (int64_t n = 0; !task.region && n < task.blocks.count(); ++n) {
     if ((*task.levels)[n] == kMissing) continue;
-    task.fingerprints.push_back(facts.fingerprints[facts.geometry.block_id(task.blocks.at(n))]);
+    const BlockId block = facts.geometry.block_id(task.blocks.at(n));
+    task.fingerprints.push_back(facts.fingerprints[block]);
+    if (timestep_.colours) task.colour_fingerprints.push_back(timestep_.colours->facts->fingerprints[block]);
   }
   for (const HolderId lender : share.lenders) task.lenders.push_back({lender});
-  if (timestep_.colours && !task.region) add_colours(fleet_, *timestep_.colours, share.by.holder, task);
   return task;
 }
 

@@ -87,6 +87,7 @@ class Assigner {
   }
 
   // The holders that have not failed and have all of the piece at this level, in a copy that is not `lacking`.
+  // A single block that has none gets those that are known to have a spare copy.
   std::vector<Drawer> candidates(const Piece& piece, Level finest, std::span<const Drawer> lacking = {}) const;
   // Whether two stalled holders could leave it with no picture at this level, though its parts would have others.
   bool is_fragile(const Piece& piece, Level level = kCoarsest) const;
@@ -98,7 +99,7 @@ class Assigner {
   Sharing share(const PieceEstimate& estimate, StripeMask stripes, const std::vector<Drawer>& candidates,
                 Priority priority, Time now) const;
   std::shared_ptr<const std::vector<Level>> levels_of(const PieceEstimate& estimate) const;
-  // It has no id, priority or time yet.
+  // It has no id, priority, time or lenders of colours yet.
   Task task_for(const PieceEstimate& estimate, std::shared_ptr<const std::vector<Level>> levels,
                 const Share& share) const;
   // What the gateway's link needs for the transfer function, to the holders that lack it. Ask before booking.

@@ -24,27 +24,30 @@ ReadyTimestep::Homes homes_of(const ReadyTimestep& colours) {
   return newest ? newest : colours.replicas;
 }
 
-bool have_all_failed(const FleetModel& fleet, const Replicas& homes) {
-  return std::ranges::all_of(homes, [&](HolderId home) { return has_failed(fleet, home); });
+ColourSources::Holders ColourSources::of(const FleetModel& fleet, const ReadyTimestep& colours, const Replicas& homes,
+                                         BlockId block) const {
+  const auto has_them = [&](HolderId holder) { return !has_failed(fleet, holder) && !lacks(block, holder); };
+  Holders sources;
+  std::ranges::copy_if(homes, std::back_inserter(sources), has_them);
+  if (sources.empty()) std::ranges::copy_if(colours.spares_of(block), std::back_inserter(sources), has_them);
+  return sources;
 }
 
-void add_colours(const FleetModel& fleet, const ReadyTimestep& colours, HolderId holder, Task& task) {
-  const ReadyTimestep::Homes all_homes = homes_of(colours);
+void ColourSources::add_lenders(const FleetModel& fleet, const ReadyTimestep& colours, HolderId holder, bool doubts_own,
+                                Task& task) const {
+  const ReadyTimestep::Homes homes = homes_of(colours);
   std::vector<HolderId> lenders;
-  bool can_be_had = true;
   for (int64_t n = 0; n < task.blocks.count(); ++n) {
     if ((*task.levels)[n] == kMissing) continue;
     const BlockId block = colours.facts->geometry.block_id(task.blocks.at(n));
-    task.colour_fingerprints.push_back(colours.facts->fingerprints[block]);
-    const Replicas& homes = (*all_homes)[block];
-    if (std::ranges::count(homes, holder) > 0) continue;
-    can_be_had &= !have_all_failed(fleet, homes);
-    for (int place = 0; place < kCopies; ++place) {
-      const HolderId home = homes[(place + holder) % kCopies];
-      if (!has_failed(fleet, home) && std::ranges::count(lenders, home) == 0) lenders.push_back(home);
+    const Holders sources = of(fleet, colours, (*homes)[block], block);
+    if (sources.empty()) return;
+    if (!doubts_own && std::ranges::count(sources, holder) > 0) continue;
+    for (size_t place = 0; place < sources.size(); ++place) {
+      const HolderId source = sources[(place + holder) % sources.size()];
+      if (source != holder && std::ranges::count(lenders, source) == 0) lenders.push_back(source);
     }
   }
-  if (!can_be_had) return;  // The holder then says that its copy is absent.
   std::ranges::stable_partition(lenders, [&](HolderId id) { return fleet.loans.lends(id); });
   std::ranges::stable_partition(lenders, [&](HolderId id) { return fleet.holders()[id].standing == Standing::well; });
   for (const HolderId lender : lenders) task.lenders.push_back({.id = lender, .of_colours = true});

@@ -4,6 +4,10 @@
 // that have it in both fields. For datasets that lie beside one another, neither is more than a passing state.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
+#include <set>
+
 #include "gateway/plan/fleet_model.h"
 #include "image/score/timestep.h"
 
@@ -13,9 +17,24 @@ RegionMap::Holders region_holders(const FleetModel& fleet, const ReadyTimestep& 
 
 // As they are on record now.
 ReadyTimestep::Homes homes_of(const ReadyTimestep& colours);
-bool have_all_failed(const FleetModel& fleet, const Replicas& homes);
 
-// To a task of whole blocks, for this holder.
-void add_colours(const FleetModel& fleet, const ReadyTimestep& colours, HolderId holder, Task& task);
+// Where one frame can get its colours, as far as it has learned.
+class ColourSources {
+ public:
+  using Holders = boost::container::small_vector<HolderId, kCopies>;
+
+  // The holders of a block's colours that have not failed and do not lack them: those on record, or else spare ones.
+  Holders of(const FleetModel& fleet, const ReadyTimestep& colours, const Replicas& homes, BlockId block) const;
+  bool lacks(BlockId block, HolderId holder) const { return absent_.contains({block, holder}); }
+  void note_absent(BlockId block, HolderId holder) { absent_.emplace(block, holder); }
+
+  // To a task of whole blocks, for this holder. It gets none if some colours cannot be had, and then says that its copy
+  // is absent. With `doubts_own`, it also gets lenders of the colours that it should have itself.
+  void add_lenders(const FleetModel& fleet, const ReadyTimestep& colours, HolderId holder, bool doubts_own,
+                   Task& task) const;
+
+ private:
+  std::set<std::pair<BlockId, HolderId>> absent_;
+};
 
 }  // namespace dlvr

@@ -5,13 +5,14 @@
 #include <functional>
 
 #include "common/protocol/receipts.h"
-#include "gateway/plan/colours.h"
 
 namespace dlvr {
 namespace {
 
 constexpr double kMostBias = 8;
 constexpr TaskId kTasksPerPass = 1 << 22;
+// Of a lost piece's blocks, so that a great loss does not hold up the gateway's loop.
+constexpr size_t kMostSought = 512;
 // A second try ends a pass sooner only when little else of it is out.
 constexpr double kTailShare = 0.2;
 // Of a frame's time. Work that is not urgent may be overdue for so much longer.
@@ -59,6 +60,10 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
   const bool is_first = drawing.attempts.empty() && !is_hedge;
   for (const Share& share : sharing.shares) {
     Task task = assigner_.task_for(drawing.estimate, drawing.levels, share);
+    if (frame_.timestep.colours && !task.region) {
+      const bool doubts_own = std::ranges::count(drawing.doubt_colours, share.by.holder) > 0;
+      frame_.colour_sources.add_lenders(fleet_, *frame_.timestep.colours, share.by.holder, doubts_own, task);
+    }
     task.id = first_task_ + attempts_.size();
     drawing.attempts.push_back(attempts_.size());
     task.priority = sharing.priority;
@@ -77,6 +82,9 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     attempts_.back().region = task.region;
     attempts_.back().has_lost_colours = !task.region && has_lost_colours(drawing.estimate.piece);
     attempts_.back().booked_s = share.seconds;
+    for (const Lender& lender : task.lenders) {
+      if (lender.of_colours) attempts_.back().colour_lenders.push_back(lender.id);
+    }
     fleet_.loop.open(task.priority);
     if (is_first) tally_.effort += task.effort, tally_.effort_out += task.effort;
     if (is_early && task.priority < Priority::background)
@@ -190,7 +198,8 @@ bool Dispatcher::has_lost_colours(const Piece& piece) const {
   if (!frame_.timestep.colours) return false;
   const ReadyTimestep::Homes homes = homes_of(*frame_.timestep.colours);
   return std::ranges::any_of(ranked_view_.entries(piece), [&](const RankedView::Entry& entry) {
-    return have_all_failed(fleet_, (*homes)[ranked_view_.ranking()[entry.rank].id]);
+    const BlockId block = ranked_view_.ranking()[entry.rank].id;
+    return frame_.colour_sources.of(fleet_, *frame_.timestep.colours, (*homes)[block], block).empty();
   });
 }
 
@@ -227,11 +236,17 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   }
   attempt.owed &= ~result.stripes;
 
-  // A holder hands work back, too, if its colours are not where it was told.
-  const bool may_lack_colours = attempt.borrows && !attempt.borrows_voxels && frame_.timestep.is_from_memory();
+  const bool is_declined = result.kind == ResultKind::declined;
   if (!attempt.owed) {
     end(attempt);
-  } else if (result.kind == ResultKind::declined && !may_lack_colours) {
+  } else if (is_declined && attempt.borrows && frame_.timestep.colours &&
+             (!result.lacking.empty() || has_lost_colours(drawing.estimate.piece))) {
+    // That was not for lack of time, and is no fault of this holder's.
+    note_absent_colours(attempt, result.lacking);
+    attempt.has_lost_colours = true;
+    if (has_voxels(attempt)) note_absent(attempt, {}, now);
+    end(attempt);
+  } else if (is_declined) {
     if (is_sketch_ && !fleet_.holders()[holder].has_reported_orders()) unbook(attempt, now);
     if (attempt.borrows) assigner_.shun(holder);
     if (attempt.is_first) tally_.effort_declined += attempt.effort, ++tally_.declined;
@@ -252,12 +267,23 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   return attempt.drawing;
 }
 
+void Dispatcher::note_absent_colours(const Attempt& attempt, const std::vector<BlockId>& blocks) {
+  for (const BlockId block : blocks) {
+    frame_.colour_sources.note_absent(block, attempt.holder);
+    for (const HolderId lender : attempt.colour_lenders) frame_.colour_sources.note_absent(block, lender);
+  }
+}
+
 // A holder is blamed only for its own copies that it lacks. The other blocks are asked for again if there is time, and
 // otherwise this was the try during which their time ran out.
 void Dispatcher::note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now) {
   Drawing& drawing = drawings_[attempt.drawing];
+  const Piece& piece = drawing.estimate.piece;
   if (attempt.has_lost_colours) {
     lacking.clear();
+  } else if (frame_.timestep.colours && !attempt.region && !attempt.borrows && piece.size() == 1 &&
+             std::ranges::count(drawing.doubt_colours, attempt.holder) == 0) {
+    drawing.doubt_colours.push_back(attempt.holder);
   } else {
     drawing.lacking.push_back({attempt.holder, attempt.region});
   }
@@ -269,7 +295,6 @@ void Dispatcher::note_absent(const Attempt& attempt, std::vector<BlockId> lackin
   const auto is_lacking = [&](const RankedView::Entry& entry) {
     return std::ranges::binary_search(lacking, ranked_view_.ranking()[entry.rank].id);
   };
-  const Piece& piece = drawing.estimate.piece;
   const Duration shortest_try = 2 * (fleet_.holders()[attempt.holder].round_trip + Share::kLeastTime);
   if (attempt.region) {
     drawing.failures.push_back(
@@ -301,11 +326,29 @@ void Dispatcher::blame_replicas(DrawingId id, Time now) {
   if (drawing.replicas_failed) return;
   drawing.replicas_failed = now;
   const Piece& piece = drawing.estimate.piece;
-  const bool is_for_colours = piece.size() == 1 && has_lost_colours(piece);
-  drawing.homes_then = is_for_colours ? homes_of(*frame_.timestep.colours) : frame_.timestep.replicas;
+  drawing.homes_then = is_for_colours(piece) ? homes_of(*frame_.timestep.colours) : frame_.timestep.replicas;
   for (const RankedView::Entry& entry : ranked_view_.entries(piece)) {
     fleet_.make_room_for(std::ranges::max((*drawing.homes_then)[ranked_view_.ranking()[entry.rank].id]));
   }
+}
+
+bool Dispatcher::may_have_moved(DrawingId id) const {
+  const Drawing& drawing = drawings_[id];
+  const Piece& piece = drawing.estimate.piece;
+  if (!is_for_colours(piece)) return drawing.may_have_moved;
+  const BlockId block = ranked_view_.ranking()[ranked_view_.entries(piece).front().rank].id;
+  const auto lacks_them = [&](HolderId home) { return frame_.colour_sources.lacks(block, home); };
+  return drawing.may_have_moved || (frame_.timestep.is_from_memory() &&
+                                    std::ranges::any_of((*homes_of(*frame_.timestep.colours))[block], lacks_them));
+}
+
+bool Dispatcher::seek_spares(DrawingId id) const {
+  const Piece& piece = drawings_[id].estimate.piece;
+  const ReadyTimestep& field = is_for_colours(piece) ? *frame_.timestep.colours : frame_.timestep;
+  bool is_sought = false;
+  for (const RankedView::Entry& entry : ranked_view_.entries(piece).first(std::min<size_t>(piece.size(), kMostSought)))
+    is_sought |= field.seek_spares(ranked_view_.ranking()[entry.rank].id);
+  return is_sought;
 }
 
 // Tens of thousands of blocks may be lost, so each holder gets one event a level, with its blocks in rising order.

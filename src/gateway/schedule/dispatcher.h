@@ -39,7 +39,8 @@ struct Drawing {
   StripeMask done = 0;
   std::vector<PackedPart> parts;  // No stripe is in two.
   std::vector<size_t> attempts;
-  std::vector<Drawer> lacking;  // The copies that are absent or damaged.
+  std::vector<Drawer> lacking;          // The copies that are absent or damaged.
+  std::vector<HolderId> doubt_colours;  // These may lack only the colours, and are to borrow them.
   std::vector<TaskFailure> failures;
   std::optional<Time> replicas_failed;  // When it was found that none of its blocks' holders could be asked.
   ReadyTimestep::Homes homes_then;
@@ -69,6 +70,7 @@ struct Attempt {
   Level region = 0;         // As in Task.
   bool has_lost_colours = false;
   double booked_s = 0;  // On its holder's processor.
+  std::vector<HolderId> colour_lenders;
 };
 
 class Dispatcher {
@@ -114,6 +116,10 @@ class Dispatcher {
   // For a single block with no candidates, or a lost piece: records the failure of each of its holders on record.
   // For a block whose colours are lost, those are the colours' holders.
   void blame_replicas(DrawingId id, Time now);
+  // For the same: whether a holder lacks it or its colours, and the catalog cannot tell whether it should.
+  bool may_have_moved(DrawingId id) const;
+  // For the same: has copies looked for that are not on record. Tells whether some may yet be found.
+  bool seek_spares(DrawingId id) const;
 
   // Whether all its orders' receipts are overdue, and the frame ends before any of those holders counts as stalled.
   bool lacks_receipts(DrawingId id, Time now) const;
@@ -126,10 +132,13 @@ class Dispatcher {
 
  private:
   StripeMask left_by(DrawingId id, bool counts_doubted) const;
-  // Whether all the holders of some block's colours have failed.
+  // Whether all the holders of some block's colours have failed, or lack them.
   bool has_lost_colours(const Piece& piece) const;
+  // Whether it is a single block that cannot be drawn for that reason.
+  bool is_for_colours(const Piece& piece) const { return piece.size() == 1 && has_lost_colours(piece); }
   // Whether its holder has, or has borrowed, the voxels that it was to draw.
   bool has_voxels(const Attempt& attempt) const;
+  void note_absent_colours(const Attempt& attempt, const std::vector<BlockId>& blocks);
   void note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now);
   void unbook(const Attempt& attempt, Time now);
   void end(Attempt& attempt);

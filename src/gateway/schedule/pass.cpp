@@ -24,6 +24,8 @@ constexpr double kHedgeShare = 0.2, kSketchHedgeShare = 0.5;
 constexpr double kCheapSketchSeconds = 0.08;
 // Times its own work: what a sketch has left when it stops waiting.
 constexpr double kSketchesInHand = 4;
+// Of a pass's time: the longest that it waits to hear of spare copies, since a holder may have stalled.
+constexpr double kSparesShare = 0.25;
 // A few holders that hand work back say nothing of the fleet.
 constexpr int kManyDeclined = 8;
 
@@ -176,7 +178,7 @@ const Drawing* Pass::best_of(const Slot& slot) const {
 
 // Only a real try excuses a coarser level, so a slot stays open until its planned drawing has had one.
 bool Pass::can_improve(const Slot& slot) const {
-  if (owes_a_try(slot)) return true;
+  if (owes_a_try(slot) || (slot.awaits_spares && !dispatcher_.drawing(slot.planned).is_complete())) return true;
   const Drawing* best = best_of(slot);
   const auto is_open = [&](size_t attempt) { return dispatcher_.attempts()[attempt].owed != 0; };
   for (const std::optional<DrawingId>& id : slot.by_level) {
@@ -211,12 +213,16 @@ bool Pass::review(SlotId id, Time now) {
     }
     return true;
   }
-  if (has_nobody && !planned.may_have_moved) dispatcher_.blame_replicas(slot.planned, now);
-  lacks_places_ |= has_nobody && planned.may_have_moved;
+  const bool may_have_moved = has_nobody && dispatcher_.may_have_moved(slot.planned);
+  const bool is_lost = has_nobody && !may_have_moved;
+  lacks_places_ |= may_have_moved;
+  if (is_lost) dispatcher_.blame_replicas(slot.planned, now);
+  slot.awaits_spares =
+      is_lost && dispatcher_.seek_spares(slot.planned) && now < begun_ + kSparesShare * (times_.finish - begun_);
   const bool is_covered = recover(id, now);
   is_stuck_ |= !has_nobody && dispatcher_.unclaimed(slot.planned) && planned.excuse() != Excuse::none;
   if (!can_improve(slot)) close(id);
-  return is_covered && !(terms_.full_detail && dispatcher_.unclaimed(slot.planned));
+  return is_covered && !slot.awaits_spares && !(terms_.full_detail && dispatcher_.unclaimed(slot.planned));
 }
 
 // If a second try that ends late failed too, only level 3 would still fit. So it gets a finer backup as well.

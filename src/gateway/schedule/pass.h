@@ -64,7 +64,8 @@ class Pass {
     std::array<std::optional<DrawingId>, kLevels> by_level;  // By their finest.
     bool is_open = true;                                     // Something better may still come.
     bool is_split = false;                                   // Its parts have taken its place.
-    int tries = 0;                                           // Of recovery, which waits longer after each.
+    bool awaits_spares = false;  // Its holders on record have failed, and the others are being asked.
+    int tries = 0;               // Of recovery, which waits longer after each.
     Time next_try;
   };
 

@@ -5,6 +5,7 @@
 
 #include "common/protocol/frame.h"
 #include "gateway/plan/assign.h"
+#include "gateway/plan/colours.h"
 
 namespace dlvr {
 
@@ -54,6 +55,7 @@ struct PassContext {
   uint64_t seed = 0;
   Outgoing outgoing;
   TaskId passes = 0;  // So many have begun.
+  ColourSources colour_sources;
 };
 
 }  // namespace dlvr

@@ -112,5 +112,73 @@ TEST_F(TrueEvents, AFailedLoanIsNoTimeoutOfItsBorrower) {
     EXPECT_TRUE(is_home(std::stoi(event.holder.substr(1)), event.blocks.front())) << event.holder;
 }
 
+class SpareCopies : public ScriptedScheduler {
+ protected:
+  // Its holders on record are down. Another is known to have it from `answered` on.
+  void leave_only_a_spare(ReadyTimestep& field) {
+    for (const HolderId home : (*field.replicas)[block]) kill(home);
+    while (std::ranges::count((*field.replicas)[block], spare) > 0) ++spare;
+    field.seek_spares = [this](BlockId) { return now < answered; };
+    field.spares_of = [this](BlockId) { return std::vector<HolderId>(now < answered ? 0 : 1, spare); };
+  }
+
+  const BlockId block = ranked_view->ranking().front().id;
+  HolderId spare = 0;
+  Time answered = kTestStart + 100ms;
+};
+
+TEST_F(SpareCopies, TheFirstPictureWaitsForThem) {
+  leave_only_a_spare(timestep);
+  request(1);
+  EXPECT_THAT(run_to_end(all_draw).levels, testing::Each(0));
+  EXPECT_THAT(delivered[0].manifest.levels, testing::Not(testing::Contains(kMissing)));
+}
+
+TEST_F(SpareCopies, ASearchThatStallsCostsOnlyAPartOfTheLimit) {
+  answered = Time::max();
+  leave_only_a_spare(timestep);
+  request(1);
+  EXPECT_EQ(run_to_end(all_draw).levels.front(), kMissing);
+  EXPECT_LT(delivered[0].at, kTestStart + 800ms);
+  EXPECT_THAT(delivered.back().manifest.events, testing::Each(testing::Field(&Event::kind, EventKind::failure)));
+}
+
+TEST_F(SpareCopies, ColoursAreBorrowedFromThem) {
+  ReadyTimestep colours = timestep;
+  auto apart = std::make_shared<std::vector<Replicas>>(*timestep.replicas);
+  (*apart)[block] = *std::ranges::find_if(*timestep.replicas, [&](const Replicas& homes) {
+    return std::ranges::none_of(homes, [&](HolderId home) { return is_home(home, block); });
+  });
+  colours.replicas = apart;
+  leave_only_a_spare(colours);
+  timestep.spares_of = colours.spares_of;  // For the blocks that lay on the same holders.
+  timestep.colours = std::make_shared<const ReadyTimestep>(colours);
+  request(std::nullopt);
+  const Manifest& manifest = run_to_end([&](const SentTask& task) {
+    const bool has_them = task.holder == spare || std::ranges::count(task.task.lenders, spare, &Lender::id) > 0;
+    return level_in(task, block) == kMissing || has_them ? ResultKind::drawn : ResultKind::absent;
+  });
+  EXPECT_EQ(manifest.levels.front(), 0);
+}
+
+TEST_F(TrueEvents, WithoutTheCatalogWorkThatComesBackForLackOfTimeIsNoSignOfMovedColours) {
+  ReadyTimestep colours = timestep;
+  auto apart = std::make_shared<std::vector<Replicas>>(*timestep.replicas);
+  for (Replicas& homes : *apart) {
+    for (HolderId& home : homes) home = (home + kCopies) % kTestHolders;
+  }
+  colours.replicas = apart;
+  timestep.colours = std::make_shared<const ReadyTimestep>(colours);
+  timestep.is_from_memory = [] { return true; };
+  const BlockId block = ranked_view->ranking().front().id;
+  request(std::nullopt);
+  const Manifest& manifest = run_to_end([&](const SentTask& task) {
+    return level_in(task, block) == 0 && !task.task.lenders.empty() ? ResultKind::declined : ResultKind::drawn;
+  });
+  ASSERT_TRUE(std::ranges::any_of(sent, &SentTask::declined));
+  EXPECT_THAT(manifest.levels, testing::Contains(0));
+  EXPECT_THAT(manifest.events, testing::Contains(testing::Field(&Event::kind, EventKind::timeout)));
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -200,8 +200,8 @@ Async<> DrawService::confirm_orders(Requester requester) {
 }
 
 Async<> DrawService::borrow_for(std::shared_ptr<Job> job) {
-  MakeBricks borrowed = co_await borrower_.borrow(job);
-  draw_threads_.with_queue([&](DrawQueue& queue) { queue.finish_loan(job, std::move(borrowed)); });
+  LoanResult loan = co_await borrower_.borrow(job);
+  draw_threads_.with_queue([&](DrawQueue& queue) { queue.finish_loan(job, std::move(loan)); });
   decline_late();
 }
 

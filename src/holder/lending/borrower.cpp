@@ -14,8 +14,18 @@ constexpr size_t kStepBytes = 2 << 20;
 // A lender gets half of the time that is left for each step, so that another can still be tried.
 constexpr Duration kLongestPatience = 3s;
 constexpr Duration kLookForRoom = 10ms;
+// Before busy lenders are asked again. It doubles each time, since to turn a borrower away takes their time too.
+constexpr Duration kFirstPause = 50ms, kLongestPause = 1s;
 
 bool are_met(std::span<const Need> needs) { return std::ranges::all_of(needs, &Need::is_met); }
+
+std::vector<BlockId> unmet_blocks(std::span<const Need> needs) {
+  std::vector<BlockId> blocks;
+  for (const Need& need : needs) {
+    if (!need.is_met()) blocks.push_back(need.key.corner);
+  }
+  return blocks;
+}
 
 }  // namespace
 
@@ -36,11 +46,23 @@ std::vector<Need> Borrower::needs_of(const Job& job) const {
   return needs;
 }
 
-Async<> Borrower::fetch(const Job& job, std::span<Need> needs, bool of_colours, Time deadline) {
+Async<Borrower::Asking> Borrower::fetch(const Job& job, std::span<Need> needs, bool of_colours, Time deadline) {
   const auto patience = [&] { return std::min((deadline - Clock::now()) / 2, kLongestPatience); };
   const auto goes_on = [&] { return !are_met(needs) && !job.cancelled && Clock::now() < deadline; };
+  Asking ending = Asking::answered;
   for (const Lender& lender : job.task.lenders) {
-    if (lender.ticket.empty() || lender.of_colours != of_colours || !goes_on()) continue;
+    if (lender.of_colours != of_colours || !goes_on()) continue;
+    if (lender.ticket.empty()) {
+      ending = std::max(ending, Asking::cut_short);
+      continue;
+    }
+    int& calls = calls_[lender.name];
+    if (calls >= kMostCallsOfOneBorrower) {
+      ending = std::max(ending, Asking::no_turn);
+      continue;
+    }
+    ++calls;
+    const std::shared_ptr<void> turn(nullptr, [&calls](void*) { --calls; });
     try {
       const ConnectionPtr connection =
           co_await endpoint_.dial_shared(lender.address, Role::holder, lender.name, patience(), lender.detour.get());
@@ -57,9 +79,12 @@ Async<> Borrower::fetch(const Job& job, std::span<Need> needs, bool of_colours, 
       }
     } catch (const Fault& fault) {
       spdlog::debug("could not borrow from {}: {}", lender.name, fault.what());
+      ending = std::max(ending, fault.reason == "busy" ? Asking::busy : Asking::cut_short);
     }
   }
-  keep(needs);
+  if (!goes_on()) ending = Asking::cut_short;
+  if (ending != Asking::no_turn) keep(needs);
+  co_return ending;
 }
 
 void Borrower::keep(std::span<const Need> needs) {
@@ -69,21 +94,36 @@ void Borrower::keep(std::span<const Need> needs) {
   lending_.tell_gateways();
 }
 
-Async<> Borrower::gather(const Job& job, std::span<Need> needs, Time deadline) {
+Async<> Borrower::gather(const Job& job, std::span<Need> needs, Time deadline, LoanResult& result) {
   const bool has_colours = job.subject->colours.has_value();
   if (has_colours) co_await lending_.take_own(job.subject->geometry, needs);
-  const size_t of_first = needs.size() / (has_colours ? 2 : 1);
-  co_await fetch(job, std::span(needs).first(of_first), false, deadline);
-  if (has_colours) co_await fetch(job, std::span(needs).subspan(of_first), true, deadline);
+  const std::span<Need> first = needs.first(needs.size() / (has_colours ? 2 : 1)),
+                        colours = needs.subspan(first.size());
+  if (!are_met(first) && std::ranges::all_of(job.task.lenders, &Lender::of_colours)) {
+    result = {.kind = ResultKind::absent, .lacking = unmet_blocks(first)};
+    co_return;
+  }
+  co_await fetch(job, first, false, deadline);
+  if (!has_colours || !are_met(first)) co_return;
+  // The voxels' own holders can draw in a borrower's place, but nobody can do without the colours.
+  Duration pause = kFirstPause;
+  while (true) {
+    const Asking ending = co_await fetch(job, colours, true, deadline);
+    if (ending == Asking::answered) result.lacking = unmet_blocks(colours);
+    if (ending < Asking::no_turn) break;
+    co_await sleep_for(ending == Asking::busy ? std::exchange(pause, std::min(2 * pause, kLongestPause))
+                                              : kLookForRoom);
+  }
 }
 
-Async<std::shared_ptr<void>> Borrower::make_room(const Job& job, std::span<Need> needs, Time deadline) {
+Async<std::shared_ptr<void>> Borrower::make_room(const Job& job, std::span<Need> needs, Time deadline,
+                                                 LoanResult& result) {
   std::vector<Need> indices;
   for (const Need& need : needs) {
     indices.push_back({need.key, &TileIndex::nothing});
     if (need.held) indices.back().hold(*need.held);
   }
-  co_await gather(job, indices, deadline);
+  co_await gather(job, indices, deadline, result);
   if (!are_met(indices)) co_return nullptr;
   size_t bytes = 0;
   for (size_t n = 0; n < needs.size(); ++n) {
@@ -98,19 +138,20 @@ Async<std::shared_ptr<void>> Borrower::make_room(const Job& job, std::span<Need>
   co_return std::shared_ptr<void>(held_bytes_.get(), [held = held_bytes_, bytes](void*) { *held -= bytes; });
 }
 
-Async<MakeBricks> Borrower::borrow(std::shared_ptr<const Job> job) {
+Async<LoanResult> Borrower::borrow(std::shared_ptr<const Job> job) {
   std::vector<Need> needs = needs_of(*job);
   const Time began = Clock::now();
+  LoanResult result;
   std::shared_ptr<void> room;
   if (drawing_bytes_ > 0) {
-    room = co_await make_room(*job, needs, began + job->task.time_left);
-    if (!room) co_return nullptr;
+    room = co_await make_room(*job, needs, began + job->task.time_left, result);
+    if (!room) co_return result;
   }
-  co_await gather(*job, needs, began + job->task.time_left);
+  co_await gather(*job, needs, began + job->task.time_left, result);
   spdlog::debug("loan for frame {} task {} {} after {} ms", job->frame, job->task.id,
                 are_met(needs) ? "came" : "failed", (Clock::now() - began) / 1ms);
-  if (!are_met(needs)) co_return nullptr;
-  MakeBricks make = [this, room, needs = std::move(needs)](const Job& drawn) {
+  if (!are_met(needs)) co_return result;
+  result.bricks = [this, room, needs = std::move(needs)](const Job& drawn) {
     std::vector<std::shared_ptr<const Brick>> bricks(brick_offsets(drawn));
     auto need = needs.begin();
     for_each_brick(*drawn.subject, drawn.task, [&](size_t offset, const BrickKey&, bool) {
@@ -119,7 +160,7 @@ Async<MakeBricks> Borrower::borrow(std::shared_ptr<const Job> job) {
     });
     return bricks;
   };
-  co_return make;
+  co_return result;
 }
 
 }  // namespace dlvr

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "holder/lending/lending_service.h"
 #include "holder/queue/job.h"
 
@@ -18,15 +20,19 @@ class Borrower {
         decode_(std::move(decode)),
         drawing_bytes_(drawing_bytes) {}
 
-  // Those under the job's stripes, from one lender after another. Gives nothing if they did not come in its time.
-  Async<MakeBricks> borrow(std::shared_ptr<const Job> job);
+  // Those under the job's stripes, from one lender after another. Gives no bricks if they did not come in its time.
+  Async<LoanResult> borrow(std::shared_ptr<const Job> job);
 
  private:
+  // How asking ended, from best to worst. With `no_turn`, a lender already had as many of its calls as it takes.
+  enum class Asking : uint8_t { answered, cut_short, no_turn, busy };
+
   std::vector<Need> needs_of(const Job& job) const;
-  Async<> fetch(const Job& job, std::span<Need> needs, bool of_colours, Time deadline);
-  Async<> gather(const Job& job, std::span<Need> needs, Time deadline);
-  // Waits until their bricks fit. Hold the result while they are needed. Null if they do not in time.
-  Async<std::shared_ptr<void>> make_room(const Job& job, std::span<Need> needs, Time deadline);
+  Async<Asking> fetch(const Job& job, std::span<Need> needs, bool of_colours, Time deadline);
+  // Notes in `result` what is nowhere to be had.
+  Async<> gather(const Job& job, std::span<Need> needs, Time deadline, LoanResult& result);
+  // Waits until their bricks fit. Hold what it gives while they are needed. Null if they do not in time.
+  Async<std::shared_ptr<void>> make_room(const Job& job, std::span<Need> needs, Time deadline, LoanResult& result);
   void keep(std::span<const Need> needs);
 
   Endpoint& endpoint_;
@@ -35,6 +41,7 @@ class Borrower {
   const Decode decode_;
   const size_t drawing_bytes_;  // For the decoded bricks of all tasks that borrow. 0: no limit.
   const std::shared_ptr<std::atomic<size_t>> held_bytes_ = std::make_shared<std::atomic<size_t>>();
+  std::map<std::string, int> calls_;  // Those under way, by lender.
 };
 
 }  // namespace dlvr

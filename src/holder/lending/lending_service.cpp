@@ -12,7 +12,6 @@ constexpr Duration kPeriod = 30s;
 
 // Past these, a borrower is turned away, and tries another lender.
 constexpr size_t kMostBorrowersWaiting = 32, kMostUnsentBytes = 8 << 20;
-constexpr int kMostCallsOfOneBorrower = 8;
 
 }  // namespace
 

@@ -12,6 +12,9 @@
 
 namespace dlvr {
 
+// A lender turns further ones away.
+constexpr int kMostCallsOfOneBorrower = 8;
+
 // Some tiles of one level of a block, with the checksums that tie them to its fingerprint.
 struct CheckedTiles {
   LevelChecksums checksums{};

@@ -156,12 +156,13 @@ void DrawQueue::insert(Requester requester, const Order& order, Task task, Time 
   entries_.insert(place, std::move(entry));
 }
 
-void DrawQueue::finish_loan(const std::shared_ptr<Job>& job, MakeBricks borrowed) {
+void DrawQueue::finish_loan(const std::shared_ptr<Job>& job, LoanResult loan) {
   const auto entry = std::ranges::find(entries_, job, &Entry::job);
   if (entry == entries_.end()) return;
-  job->borrowed = std::move(borrowed);
+  job->borrowed = std::move(loan.bricks);
   if (job->borrowed) return;
-  answer(*entry, ResultKind::declined);
+  entry->unsent.lacking = std::move(loan.lacking);
+  answer(*entry, loan.kind);
   drop(entry);
 }
 

@@ -89,7 +89,7 @@ class DrawQueue {
   // The jobs with lenders that have come since the last call. Each waits for finish_loan, and is handed back if that
   // brings nothing.
   std::vector<std::shared_ptr<Job>> take_borrowing_jobs() { return std::exchange(borrowing_, {}); }
-  void finish_loan(const std::shared_ptr<Job>& job, MakeBricks borrowed);
+  void finish_loan(const std::shared_ptr<Job>& job, LoanResult loan);
 
   // Cancelled tasks get no further answer.
   void cancel(Requester requester, FrameId frame, std::span<const TaskId> tasks);

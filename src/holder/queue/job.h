@@ -42,6 +42,13 @@ struct Job;
 // Gives the brick for each offset of for_each_brick. It may throw a Fault.
 using MakeBricks = std::function<std::vector<std::shared_ptr<const Brick>>(const Job&)>;
 
+// What came of borrowing for a job: its bricks, or else its answer.
+struct LoanResult {
+  MakeBricks bricks;
+  ResultKind kind = ResultKind::declined;
+  std::vector<BlockId> lacking;  // As in TaskResult.
+};
+
 struct Job {
   Requester requester = 0;
   FrameId frame = 0;

@@ -44,6 +44,10 @@ struct ReadyTimestep {
   std::function<Homes()> newest_replicas = [] { return nullptr; };
   // Whether the catalog is out of reach, so that copies may have moved unseen. Likewise.
   std::function<bool()> is_from_memory = [] { return false; };
+  // The holders that have lately said that they have a block, whatever is on record. Likewise.
+  std::function<std::vector<HolderId>(BlockId)> spares_of = [](BlockId) { return std::vector<HolderId>(); };
+  // Has them asked, unless they just were. Tells whether their answers are still to come. Likewise.
+  std::function<bool(BlockId)> seek_spares = [](BlockId) { return false; };
   std::shared_ptr<const ReadyTimestep> colours;  // The field that the frame is coloured by, or null.
 };
 
