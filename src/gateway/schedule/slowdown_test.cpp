@@ -43,8 +43,9 @@ class Slowdown : public ScriptedScheduler {
         load.backlog_s[later] += (task.task.effort - done_[task.index]) / speed;
     }
     if (now >= kTestStart + 100ms) scheduler.fleet().note_load(holder, load, now);
-    if (!queue.empty() && (done_[queue[0].index] += speed * to_seconds(Scheduler::kTick)) >= queue[0].task.effort)
-      answer(queue[0]);
+    if (queue.empty()) return;
+    done_[queue[0].index] += speed * to_seconds(Scheduler::kTick);
+    if (done_[queue[0].index] >= queue[0].task.effort) answer(queue[0]);
   }
 
   std::map<size_t, double> done_;  // Effort, by task.
