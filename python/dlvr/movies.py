@@ -134,10 +134,17 @@ def keyframed(
     look = _first_look(client, _movie_request(client, request, options), [keyframes[n] for n in sorted(keyframes)])
     looks: dict[int, Json] = {}
     shared = {key: look.get(key) for key in ("width", "height", "limit_ms", "full_detail", "every_ray")}
+    if saved_manifest(keyframes[min(keyframes)]):  # Otherwise the options are where the movie starts.
+        shared = options | shared
     for number in sorted(keyframes):
         keyframe, before = keyframes[number], look["camera"].get("azimuth_deg")
         if isinstance(keyframe, Frame) or saved_manifest(keyframe):
-            look = client.resolve(keyframe, **shared)
+            wanted, look = look["dataset"], client.resolve(keyframe, **shared)
+            if look["dataset"] != wanted:
+                raise ValueError(
+                    f"keyframe {number} is a frame of {look['dataset']}, not of {wanted}. To take only its view, give "
+                    '{"camera": frame.request["camera"]}.'
+                )
             if before is not None and (angle := look["camera"].get("azimuth_deg")) is not None:
                 look["camera"]["azimuth_deg"] -= 360 * round((angle - before) / 360)
         elif looks:

@@ -178,7 +178,11 @@ def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
                 "are the same, name it with --field, or field=."
             )
     groups = [volume.group for volume in named if volume.group]
-    if strangers := [group for group in groups if not is_same_group(group, groups[0])]:
+    strangers = [group for group in groups if not is_same_group(group, groups[0])]
+    if not named and "field" not in stated:  # Then a group names its array, as an extension of FITS does.
+        groups = [volume.group for volume in volumes if volume.group]
+        strangers = [group for group in groups if field_match_of(group, groups[0]) == FieldMatch.OTHER]
+    if strangers:
         raise BadVolume(
             f"one array is in the group {groups[0]!r} and another in {strangers[0]!r}, but a dataset is one "
             "field. If they are the same, name it with --field, or field=."
@@ -216,7 +220,7 @@ def _conversion(volumes: Sequence[Volume]) -> Json:
     volume, given = volumes[0], [float(fill) for volume in volumes for fill in volume.fill_values]
     fills = set(filter(math.isfinite, given))
     _require_no_forgotten_fill(volumes, fills)
-    labels = {"field": "/".join(filter(None, (volume.group, volume.field))), "units": volume.stored_units}
+    labels = {"field": f"{volume.group}/{volume.field}" if volume.group else volume.field, "units": volume.stored_units}
     known = {key: text for key, text in labels.items() if len(text.encode()) <= _LONGEST_LABEL}
     turning: Json = {"flipped": volume.flipped, "transposed": volume.transposed}
     turning |= {"axes": volume.axes} if volume.transposed else {}

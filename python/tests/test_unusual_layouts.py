@@ -295,3 +295,36 @@ def test_coordinates_show_whether_ranks_count_from_one(tmp_path, start, is_whole
         with pytest.raises(BadVolume, match="lack 0"):
             join_parts(files)
     assert join_parts(files, sparse=not is_whole)[0].origin[0] == start
+
+
+@pytest.mark.parametrize(("moved", "is_whole"), [(0, True), (2, True), (20, True), (6, False), (5, False), (-6, False)])
+def test_halves_of_two_dumps_are_no_timesteps(moved, is_whole):
+    def part(start, time):
+        places = {"z": np.arange(5.0), "y": np.arange(4.0), "x": start + np.arange(3.0), "time": time}
+        return xarray.DataArray(RAMP, places, tuple("zyx"))
+
+    parts = [part(0, 1), part(3, 1), part(moved, 2), part(moved + 3, 2)]
+    if not is_whole:
+        with pytest.raises(BadVolume, match="another time begin"):
+            join_parts(parts, origin=(0, 0, 0))
+    assert [volume.time for volume in join_parts(parts, origin=(0, 0, 0), sparse=not is_whole)] == [1, 2]
+
+
+@pytest.mark.parametrize("units_in", ["/", "Header"])
+@pytest.mark.parametrize("time_in", ["/", "Header", "a number", "an array"])
+def test_a_files_units_of_time_hold_wherever_its_time_is(tmp_path, time_in, units_in):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.create_group("Header")
+        file["rho"], file[units_in].attrs["time_units"] = RAMP[None], "s"
+        (file[time_in].attrs if time_in in file else file)["time"] = [5.0] if time_in == "an array" else 5.0
+    volume = open_volume(tmp_path / "a.h5", at=0 if time_in == "an array" else None)
+    assert dataset_of(volume, time_units="ms")["times"] == [5000]
+
+
+def test_extensions_of_fits_are_told_apart(tmp_path):
+    names = "STEP1", "STEP2", "B1", "B2"
+    fits.HDUList([fits.PrimaryHDU(), *(fits.ImageHDU(RAMP, name=name) for name in names)]).writeto(tmp_path / "a.fits")
+    volumes = [open_volume(tmp_path / "a.fits", name) for name in names]
+    assert dataset_of(*volumes[:2])["timesteps"] == dataset_of(*volumes, field="B")["timesteps"] / 2 == 2
+    with pytest.raises(BadVolume, match="one field"):
+        dataset_of(*volumes[2:])

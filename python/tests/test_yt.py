@@ -301,3 +301,12 @@ def test_a_stretched_spherical_grid():
     inside = abs(places[..., 0] - 5) < 4
     cells = tuple(np.digitize(places[inside, n], edges[n]) - 1 for n in range(3))
     np.testing.assert_array_equal(found[inside], RAMP.T[cells])
+
+
+@pytest.mark.parametrize("side", [67.77, 142.857, 0.1, 147.6])
+def test_particles_on_faces_are_deposited_alike_by_every_piece(side):
+    places = np.indices((8,) * 3).reshape(3, -1) / 8 * side
+    data = {f"particle_position_{axis}": places[n] for n, axis in enumerate("xyz")} | {"particle_mass": np.ones(512)}
+    volume = from_yt(yt.load_particles(data, bbox=np.array([[0, side]] * 3)), ("deposit", "io_count"), level=5)
+    expected = np.all(np.indices((32,) * 3) % 4 == 0, axis=0)
+    np.testing.assert_array_equal(in_pieces(volume, side=8), expected)

@@ -97,6 +97,15 @@ def test_a_movie_stops_if_its_colours_are_replaced(cluster, client):
         next(movie)
 
 
+def test_saved_keyframes_drop_neither_a_movies_options_nor_its_dataset(client):
+    saved = {n: client.render("rho", camera={"azimuth_deg": 10 * n}, **SMALL) for n in (0, 2)}
+    frames = list(dlvr.keyframed(client, "rho", saved, background=[1, 1, 1], transfer={"colormap": "grey"}))
+    assert [frame.shorthand["camera"]["azimuth_deg"] for frame in frames] == pytest.approx([0, 10, 20])
+    assert {(it.request["background"][0], it.shorthand["transfer"]["colormap"]) for it in frames} == {(1, "grey")}
+    with pytest.raises(ValueError, match="a frame of rho, not of speed"):
+        next(dlvr.keyframed(client, "speed", saved))
+
+
 def test_a_movies_look_suits_what_it_shows(client):
     def first_of(keyframes):
         return next(dlvr.keyframed(client, "rho", keyframes, width=32, cut="octant", camera={"zoom": 2})).shorthand

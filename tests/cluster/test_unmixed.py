@@ -12,6 +12,7 @@ import h5py
 import numpy as np
 import pytest
 import xarray
+from astropy.io import fits
 
 import dlvr
 from harness import DLVR
@@ -195,6 +196,26 @@ def test_an_array_of_another_group_cannot_be_appended(ingest, tmp_path):
     assert "the dataset holds 's9/gas/rho'" in ingest("--append", "--time", 1, "--array", "dust/rho", path).stderr
     assert ingest("--append", "--time", 1, "--array", "/s10/gas/rho", path).returncode == 0
     assert ingest("--append", "--time", 2, "--array", "dust/rho", "--field", "rho", path).returncode == 0
+
+
+def test_another_extension_of_fits_cannot_be_appended(ingest, tmp_path):
+    units = [fits.ImageHDU(noise(4, 4, 4), name=name) for name in ("RHO_001", "RHO_002", "PRESSURE")]
+    fits.HDUList([fits.PrimaryHDU(), *units]).writeto(path := tmp_path / "a.fits")
+    assert ingest("--append", "--time", 0, "--array", "RHO_001", path).returncode == 0
+    assert "the dataset holds 'RHO_001/'" in ingest("--append", "--time", 1, "--array", "PRESSURE", path).stderr
+    assert ingest("--append", "--time", 1, "--array", "RHO_002", path).returncode == 0
+
+
+@pytest.mark.parametrize("has_record_of_0_4_0", [False, True])
+def test_another_component_of_vtk_cannot_be_appended(client, name, tmp_path, has_record_of_0_4_0):
+    head = "# vtk DataFile Version 3.0\nrun\nASCII\nDATASET STRUCTURED_POINTS\nDIMENSIONS 2 2 2\n"
+    head += "ORIGIN 0 0 0\nSPACING 1 1 1\nPOINT_DATA 8\n"
+    (path := tmp_path / "a.vtk").write_text(f"{head}VECTORS v float\n{' '.join(map(str, range(1, 25)))}\n")
+    first = dlvr.open_volume(path, "v/0", **({"field": "v/0"} if has_record_of_0_4_0 else {}))
+    client.append(name, first, time=0, progress=False)
+    with pytest.raises(dlvr.Refused, match="the dataset holds"):
+        client.append(name, dlvr.open_volume(path, "v/1"), time=1, progress=False)
+    assert client.append(name, dlvr.open_volume(path, "v/0"), time=1, progress=False)["ready"] == [0, 1]
 
 
 def test_a_groups_name_may_be_a_time_with_an_exponent(client, name, tmp_path):

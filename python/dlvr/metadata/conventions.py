@@ -14,7 +14,7 @@ from .. import grid
 from ..encoding import Encoding, text_of
 from ..grid import Axis, Extent, role_of
 from .described import Described
-from .surroundings import note_what_is_unread, time_in_header
+from .surroundings import note_what_is_unread, time_in_header, time_units_around
 from .variable import Variable
 
 _TIME_NAMES = "time", "Time", "TIME", "t", "times", "current_time", "sim_time", "simulation_time"
@@ -32,6 +32,8 @@ def interpret(variable: Variable, order: str | None) -> Described:
     if variable.name in ("x", "y", "z") and vector and not vector[-1].isdigit():
         found.group, found.field = outer, f"{vector}/{variable.name}"
     found.time, found.time_units = next(_times_of(variable), None) or (time_in_header(variable, _TIME_NAMES), "")
+    if found.time is not None:
+        found.time_units = found.time_units or time_units_around(variable)
     grid.name_axes(axes, variable.dimensions)
     if len(axes) >= 3:
         for convention in _auxiliary_coordinates, _array_of_times, _open_pmd, _ome:
@@ -42,6 +44,9 @@ def interpret(variable: Variable, order: str | None) -> Described:
             found.own_roles = [axis.role for axis in found.axes]
             fields = _coordinate_arrays(variable, found, order)
         note_what_is_unread(variable, found, fields)
+        for axis in found.axes if len(axes) > 3 else ():
+            if axis.times is not None and axis.role in ("t", ""):
+                axis.time_units = axis.time_units or time_units_around(variable)
     return found
 
 
@@ -111,9 +116,7 @@ def _times_of(variable: Variable) -> Iterator[tuple[float, str]]:
         nearer = variable.group_attributes[: -max(len(array.group_attributes), 1)]
         if math.isfinite(time) and next(_times_in(nearer), time) == time:
             yield time, array.time_units
-    units = (variable.inherited(name) for name in ("time_units", "time_unit"))
-    named = next((text_of(it) for it in units if isinstance(it, str | bytes)), "")
-    yield from ((time, named) for time in stated)
+    yield from ((time, "") for time in stated)
 
 
 def _lines(coordinate: Variable, axis: int) -> npt.NDArray[Any]:

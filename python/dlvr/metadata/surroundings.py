@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import math
 import re
 from collections import Counter
@@ -67,11 +68,23 @@ def _contents(group: Any, own: Sequence[str], seen: set[Any], prefix: str = "") 
             yield from _contents(member, own, seen, f"{prefix}{name}/")
 
 
-def time_in_header(variable: Variable, names: Sequence[str]) -> float | None:
+def _headers(variable: Variable) -> Iterator[Mapping[str, Any]]:
     """Many codes keep what holds for the whole file in a group of its own."""
     root = Group({}, {}) if variable.root is None else variable.root
-    for header in (root.get(name) for name in ("Header", "header", "Parameters", "parameters", "metadata")):
-        for name, value in _attributes(getattr(header, "attrs", {})):
+    for name in "Header", "header", "Parameters", "parameters", "metadata":
+        yield getattr(root.get(name), "attrs", {})
+
+
+def time_units_around(variable: Variable) -> str:
+    """Those of any time in its file that names none itself."""
+    places = itertools.chain([variable.attributes], variable.group_attributes, _headers(variable))
+    stated = (place.get(name) for place in places for name in ("time_units", "time_unit"))
+    return next((text_of(it) for it in stated if isinstance(it, str | bytes)), "")
+
+
+def time_in_header(variable: Variable, names: Sequence[str]) -> float | None:
+    for header in _headers(variable):
+        for name, value in _attributes(header):
             if name in names and value.size == 1 and value.dtype.kind in "fiu" and np.isfinite(value).all():
                 return float(value.item())
     return None

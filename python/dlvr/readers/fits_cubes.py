@@ -228,6 +228,8 @@ def read_fits(path: Path) -> dict[str, Described]:
                     found.is_unwritten = stored.is_unwritten
                 _place(found, header)
                 found.field, found.units = header.get("BTYPE", ""), header.get("BUNIT", "")
+                if not found.field and hdu.name not in ("PRIMARY", "COMPRESSED_IMAGE"):
+                    found.group = hdu.name
                 _find_time(found, header)
                 cubes[number] = str(header.get("EXTNAME", number)), found
     names = [name for name, _ in cubes.values()]

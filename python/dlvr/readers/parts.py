@@ -223,6 +223,21 @@ def _joined(parts: Sequence[Volume], layout: Layout, all_paths: set[str]) -> Des
     return whole
 
 
+def _require_no_neighbours(volumes: Sequence[Volume]) -> None:
+    """A run that dies while it overwrites its parts leaves two moments that each fill only their share of the whole."""
+    for axis in range(3):
+        extents = ((it, it.source.axes[it.kept_axes[axis]].extent) for it in volumes)
+        spans = {(own.start, own.step, it.shape[axis]): it for it, own in extents if own and own.step and own.is_even}
+        starts = np.array([start for start, _, _ in spans])
+        for (start, step, size), volume in spans.items():
+            gaps = (starts - start) / step - size
+            if np.any((abs(gaps) <= _TOLERANCE) | ((abs(gaps + 1) <= _TOLERANCE) & (size > 2))):
+                raise BadVolume(
+                    f"the parts beside {volume.name} end where those of another time begin. Give every part of each "
+                    "moment, or if the grid moves so, --sparse or sparse=True."
+                )
+
+
 def joined_moments(parts: Sequence[Volume], layout: Layout, options: dict[str, Any]) -> list[Volume]:
     """Parts are of one moment if they state one time. `options` are those that they were opened with."""
     timed = [part for part in parts if part.time is not None]
@@ -256,4 +271,6 @@ def joined_moments(parts: Sequence[Volume], layout: Layout, options: dict[str, A
             )
         if not parts[0].sparse and options.get("origin") is None:
             _require_first_cell(parts, name, layout.ghost_cells)
+    if volumes and not volumes[0].sparse:
+        _require_no_neighbours(volumes)
     return volumes

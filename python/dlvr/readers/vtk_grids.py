@@ -210,6 +210,7 @@ def arrays_of(grid: Any, time: float | None = None, raw_file: Path | None = None
                 own = found[f"{kind}/{name}"] = Described(
                     array, axes=(axes or [])[::-1], irregularity="" if axes else TURNED, field=name, time=time
                 )
+                own.group = f"component{component}" * (values.shape[-1] > 1)  # Its number counts no timesteps.
                 own.ghosts = ghosts if ghosts.any() else None
                 if raw_file and own.ghosts is None:
                     own.is_unwritten = partial(_is_unwritten, raw_file, values[..., component])

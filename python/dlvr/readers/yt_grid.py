@@ -21,6 +21,7 @@ Floats = npt.NDArray[np.float64]
 # A piece is built this many voxels larger, so that particles just outside it deposit into it.
 _PADDING = 2
 _ROUNDING = 1e-6  # Of a cell. A corner this near to a face lies on it.
+_OFF_A_FACE = 1e-9  # Of a cell. It is more than rounding, and less than float32 shows.
 
 
 class _Means:
@@ -141,8 +142,21 @@ class _EvenGrid:
             grid._data_source = self._dataset.all_data()
         for name, value in self._parameters.items():
             grid.set_field_parameter(name, value)  # Only this way do they reach the particles.
+        deposit = grid.deposit
+        grid.deposit = lambda places, *others, **options: deposit(self._off_faces(places), *others, **options)
         values = grid[self.field]
+        del grid.deposit  # Or the cycle keeps its particles in memory.
         return values[tuple(map(slice, low - first, high - first))] if values.ndim == 3 else values
+
+    def _off_faces(self, places: Any) -> Any:
+        """A particle on a face belongs to the cell above. yt would go by the rounding of each piece's own corner."""
+        left, right = self._dataset.domain_left_edge.d, self._dataset.domain_right_edge.d
+        step = (right - left) / self._sizes
+        slack = np.maximum(_OFF_A_FACE * step, 16 * np.spacing(np.maximum(abs(left), abs(right))))
+        faces = np.rint((np.asarray(places) - left) / step)
+        on_faces = left + faces * step
+        moved = on_faces + np.where(faces < self._sizes, slack, -slack)
+        return np.where(abs(np.asarray(places) - on_faces) < slack, moved, np.asarray(places))
 
     def _region(self, low: Indices, high: Indices) -> Any:
         corners = self._corner(low), self._corner(high)

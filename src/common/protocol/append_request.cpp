@@ -176,7 +176,12 @@ void require_same_quantity(const Dataset& dataset, const Conversion& wanted) {
   const auto [group, name] = split_path(has);
   const auto [wanted_group, wanted_name] = split_path(wanted.field);
   const bool is_same_group = group.empty() || wanted_group.empty() || group == wanted_group;
-  if (is_same_group && (wanted_name == dataset.field || field_match_of(name, wanted_name) != FieldMatch::other)) return;
+  const bool is_same_name = wanted_name == dataset.field || field_match_of(name, wanted_name) != FieldMatch::other;
+  // An array with no name of its own is known by its group, as in an extension of FITS.
+  const bool is_same_unnamed = !has.ends_with('/') || field_match_of(has, wanted.field) != FieldMatch::other;
+  if (wanted_name.empty() ? is_same_unnamed : is_same_group && is_same_name) return;
+  // Releases up to 0.4.0 recorded component0/velocity/0 as velocity/0.
+  if (wanted.field == fmt::format("component{}/{}", name, has)) return;
   clash(fmt::format("field: the dataset holds '{}', not '{}'. If they are the same, state the dataset's field.", has,
                     wanted.field));
 }
