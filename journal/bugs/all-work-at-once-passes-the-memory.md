@@ -6,7 +6,7 @@
 
 **Cause.** Derivations and copies had an account each, and either may take one block that is larger than its account. A derived block was also in memory three times while it was cut into levels and coded.
 
-**Fix.** The two share one account. Level 0 is cut out last, and a level's floats are freed before its code is put together. The same run peaks at 276 MiB.
+**Fix.** The two share one account. Level 0 is cut out last, and a level's floats are freed before its code is put together. The same run peaked at 276 MiB, but [that was luck](a-task-was-read-before-it-was-refused.md), and the one account [caused another bug](derivation-waited-behind-a-copy.md).
 
 **Cost.** On a holder with little memory, repair and a derivation take turns, cube by cube.
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import re
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -46,6 +47,12 @@ def growth_below(most_mb, holders):
     before = [peak_mb(holder) for holder in holders]
     yield
     assert max(peak_mb(holder) - start for holder, start in zip(holders, before, strict=True)) < most_mb
+
+
+def reserved_mb(holder):
+    """Its largest private mapping, which a message of many megabytes gets as soon as it begins to arrive."""
+    ranges = re.findall(r"(?m)^(\w+)-(\w+) rw-p 0+ 00:00 0 *$", Path(f"/proc/{holder.pid}/maps").read_text())
+    return max(int(end, 16) - int(start, 16) for start, end in ranges) / 2**20
 
 
 def brings_bulk(connection, received):
@@ -169,6 +176,31 @@ def test_a_reduction_does_not_wait_for_anothers_fetches(start_cluster):
             assert client.statistics("a - b", low=(0, 0, 0), high=(8, 8, 8)).count == 8**3
         assert not any(call.done() for call in large)
     assert [call.result().count for call in large] == [128**3] * 2
+
+
+def test_a_small_derivation_does_not_wait_for_a_large_copy(start_cluster):
+    cluster = start_cluster(*NO_REGIONS, holders=3)
+    small, client = cluster.holders[0], dlvr.Client.local(cluster.dir)
+    client.upload("a", np.ones((32,) * 3, "f4"), block=32)
+    kept = set(small.dir.rglob("*.blocks"))
+    client.upload("lost", np.random.default_rng(1).standard_normal((256,) * 3, "f4"), block=256)
+    small.kill()
+    for pack in set(small.dir.rglob("*.blocks")) - kept:
+        pack.unlink()
+    small.config_file.with_suffix(".limits").write_text('memory = "500MB"\nbandwidth = "2Mbit"')  # It takes 5 minutes.
+    small.restart()
+    cluster.wait_until_serving()
+    wait_for(lambda: reserved_mb(small) > BLOCK_MB, "the copy to begin")
+    assert client.derive("twice", "2 * a")["ready"] == [0]
+    assert len(set(small.dir.rglob("*.blocks")) - kept) == 1
+
+
+def test_a_task_that_can_never_fit_is_not_read(start_cluster):
+    cluster = start_cluster(*NO_REGIONS, "--set", "holder.drawing_mb=8", "--set", "holder.cache_mb=0", holders=3)
+    dlvr.Client.local(cluster.dir).upload("a", np.random.default_rng(1).standard_normal((256,) * 3, "f4"), block=256)
+    view = {"dataset": "a", "width": 128, "height": 128, "limit_ms": 5_000, "full_detail": True}
+    with growth_below(BLOCK_MB / 2, cluster.holders):
+        assert cluster.call("POST", "/v1/frames", view).status == 200
 
 
 def test_all_kinds_of_work_at_once_keep_to_the_least_memory(start_cluster):

@@ -28,7 +28,7 @@ uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::s
   std::vector<size_t> next_byte(grid.size());
   std::vector<float> around, own;
   std::string by_tile;
-  reserve_huge(by_tile, values.size_bytes());
+  reserve_huge(by_tile, ample_coded_bytes(values.size_bytes()));
   for (size_t tile = 0; tile < grid.size(); ++tile) {
     const IndexBox part = grid.voxels_of(grid.tiles().at(tile)), reach = within_reach(part, box);
     around.resize(reach.count());

@@ -9,6 +9,9 @@
 
 namespace dlvr {
 
+// Noise grows a little when it is coded, and a buffer that has to grow is in memory twice.
+constexpr size_t ample_coded_bytes(size_t float_bytes) { return float_bytes + float_bytes / 4; }
+
 // Appends the coded level, and returns the checksum of its floats.
 // It calls `on_read` once it needs the values no more, before `out` grows.
 uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::string& out,

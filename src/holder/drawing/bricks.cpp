@@ -89,8 +89,11 @@ struct BrickReader::Held {
   std::vector<float> memory;  // For a brick that is to be kept, as far as it has been touched.
 };
 
-BrickReader::BrickReader(Store& store, BrickCache& brick_cache)
-    : store_(store), cache_(brick_cache), spares_(std::make_shared<SpareBuffers>(kMostSpareBytes)) {
+BrickReader::BrickReader(Store& store, BrickCache& brick_cache, bool is_short_of_memory)
+    : store_(store),
+      cache_(brick_cache),
+      is_short_of_memory_(is_short_of_memory),
+      spares_(std::make_shared<SpareBuffers>(is_short_of_memory_ ? 0 : kMostSpareBytes)) {
   store.listen([&brick_cache](const StoreChange& change) {
     for (const BlockKey& block : change.blocks_removed) brick_cache.forget(brick_of(block, 0));
     for (const RegionKey& region : change.regions_removed) brick_cache.forget(brick_of(region, 0));
@@ -277,6 +280,7 @@ BrickReader::Held& BrickReader::decoded(const Job& job, const Fetch& fetch) {
 }
 
 void BrickReader::decode_ahead(const Job& job, const Fetch& fetch) {
+  if (is_short_of_memory_ && fetch.is_large()) return;
   try {
     decoded(job, fetch);
   } catch (const Fault& fault) {

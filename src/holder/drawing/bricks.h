@@ -20,7 +20,7 @@ inline ResultKind failure_of(const Fault& fault) {
 // what the store drops. Thread-safe.
 class BrickReader {
  public:
-  BrickReader(Store& store, BrickCache& brick_cache);
+  BrickReader(Store& store, BrickCache& brick_cache, bool is_short_of_memory = false);
 
   // A LookUp.
   FetchState look_up(const Job& job, Fetch& fetch);
@@ -56,6 +56,8 @@ class BrickReader {
 
   Store& store_;
   BrickCache& cache_;
+  // It then keeps no spares and decodes a task's bricks in turn, so that each one's tiles go before the next grows.
+  const bool is_short_of_memory_;
   const std::shared_ptr<SpareBuffers> spares_;  // Bricks may outlive the reader.
   std::mutex mutex_;
   std::deque<std::tuple<std::shared_ptr<const Subject>, bool, std::shared_ptr<const TileChooser>>> recent_choosers_;

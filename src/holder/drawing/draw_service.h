@@ -11,6 +11,7 @@
 #include "holder/lending/borrower.h"
 #include "holder/lending/own_tiles.h"
 #include "holder/queue/load_news.h"
+#include "holder/store/memory_limiter.h"
 
 namespace dlvr {
 
@@ -76,7 +77,7 @@ class DrawService {
   // Unlike a post, it takes no lock that a drawing thread could be holding when it loses its core.
   asio::posix::stream_descriptor answers_bell_;
   BrickCache brick_cache_;
-  BrickReader bricks_{store_, brick_cache_};
+  BrickReader bricks_{store_, brick_cache_, is_short_of_memory(node_.config())};
   Throttle throttle_;
   DrawThreads draw_threads_;
   UplinkWatch uplink_;

@@ -35,6 +35,14 @@ StripeMask lowest_bits(StripeMask mask, int count) {
   return mask ^ rest;
 }
 
+size_t bytes_of_bricks(const Subject& subject, const Task& task) {
+  size_t bytes = 0;
+  for_each_brick(subject, task, [&](size_t, const BrickKey& key, bool is_new) {
+    if (is_new) bytes += brick_bytes(subject.geometry, key);
+  });
+  return bytes;
+}
+
 bool begins_its_task(const Slice& slice) { return slice.stripes & lowest_bits(slice.job->task.stripes, 1); }
 
 }  // namespace
@@ -59,6 +67,16 @@ double DrawQueue::Entry::bytes_left() const {
 bool DrawQueue::Entry::is_loaded() const {
   if (!job->task.lenders.empty()) return job->borrowed != nullptr;
   return unloaded.empty();
+}
+
+DrawQueue::Entry::Memory DrawQueue::Entry::known_memory() const {
+  Memory memory{bytes_read, decoded_bytes};
+  for (const Fetch* fetch : unloaded) {
+    if (!fetch->state.bytes_left) continue;
+    memory.coded += fetch->bytes_read + *fetch->state.bytes_left;
+    memory.decoded += fetch->state.decoded_bytes;
+  }
+  return memory;
 }
 
 // When the disk, the processor and the link will be through with a run of entries, in seconds from now. They work side
@@ -126,7 +144,13 @@ void DrawQueue::add(Requester requester, Order order, Time now) {
 }
 
 void DrawQueue::enqueue(Requester requester, Order order, Time now) {
-  if (order.reads_ahead) return fetcher_.read_ahead(requester, std::move(order), now);
+  if (order.reads_ahead) {
+    // Such a job holds all its bricks until the last is read.
+    std::erase_if(order.tasks, [&](const Task& task) {
+      return is_memory_limited() && bytes_of_bricks(*order.subject, task) > fetcher_.cache().limit_bytes();
+    });
+    return fetcher_.read_ahead(requester, std::move(order), now);
+  }
   std::erase_if(markets_, [&](const auto& old) {
     return std::get<Requester>(old) == requester || std::get<Time>(old) + kMarketLasts < now;
   });
@@ -191,15 +215,10 @@ void DrawQueue::decline_late(Time now) {
 
 // Gives false if it has handed back a new task that made an accepted one late, and must begin again.
 bool DrawQueue::decline_late_once(Time now) {
-  const auto decline = [this](Entries::iterator entry) {
-    ++totals_.tasks_declined;
-    answer(*entry, ResultKind::declined);
-    return drop(entry);
-  };
   Forecast with_all(*this), without_new(*this);
   std::optional<Entries::iterator> last_new;
   for (auto entry = entries_.begin(); entry != entries_.end();) {
-    if (entry->decoded_bytes > most_drawing_bytes_) {
+    if (can_never_fit(*entry)) {
       entry = decline(entry);
       continue;
     }
@@ -246,6 +265,12 @@ void DrawQueue::cancel_all(Requester requester) {
   }
 }
 
+DrawQueue::Entries::iterator DrawQueue::decline(Entries::iterator entry) {
+  ++totals_.tasks_declined;
+  answer(*entry, ResultKind::declined);
+  return drop(entry);
+}
+
 DrawQueue::Entries::iterator DrawQueue::drop(Entries::iterator entry) {
   entry->job->cancelled = true;
   totals_.cancelled += entry->unsent.effort;
@@ -260,6 +285,14 @@ DrawQueue::Entries::iterator DrawQueue::erase(Entries::iterator entry) {
 double DrawQueue::most_unsent_bytes() const {
   if (uplink_.bytes_per_s == 0) return kGreatestUnsentLimit;
   return std::clamp(kMostUnsentSeconds * uplink_.bytes_per_s, kLeastUnsentLimit, kGreatestUnsentLimit);
+}
+
+// Tiles count too, beyond those that may be read ahead. The least memory allows for the tiles of one block.
+bool DrawQueue::can_never_fit(const Entry& entry) const {
+  if (!is_memory_limited()) return false;
+  const Entry::Memory memory = entry.known_memory();
+  const bool is_one_block = entry.job->fetches.size() <= (entry.job->subject->colours ? 2U : 1U);
+  return memory.decoded + (is_one_block ? 0 : std::max(memory.coded - most_bytes_ahead(), 0.0)) > most_drawing_bytes_;
 }
 
 bool DrawQueue::has_room(const Entry& entry) const {
@@ -340,19 +373,29 @@ void DrawQueue::finish_turn(Turn turn, Time now) {
 }
 
 // Jobs keep their bricks in memory, so reading goes only so far ahead of the drawing. However much parked jobs
-// keep, one other is read.
+// keep, one other is read. Where memory is limited, a job's indices come first, since they tell whether it fits,
+// and a large job does not overtake one that has much in memory.
 std::pair<std::shared_ptr<Job>, Fetch*> DrawQueue::next_fetch() {
+  const auto holds_much = [this](const Entry& entry) {
+    double bytes = entry.bytes_read;
+    for (const Fetch* fetch : entry.unloaded) bytes += fetch->bytes_read;
+    return bytes > most_bytes_ahead() && !is_parked(entry);
+  };
+  const bool is_full = is_memory_limited() && std::ranges::any_of(entries_, holds_much);
   double bytes_ahead = 0, parked_bytes = 0;
   for (const Entry& entry : entries_) {
     if (is_parked(entry)) {
       parked_bytes += entry.bytes_read;
       continue;
     }
-    if (bytes_ahead > 0 && bytes_ahead + parked_bytes > fetcher_.cache().limit_bytes() / 2.0) return {};
+    if (bytes_ahead > 0 && bytes_ahead + parked_bytes > most_bytes_ahead()) return {};
+    if (is_full && !holds_much(entry) && entry.known_memory().coded > most_bytes_ahead()) continue;
+    const auto lacks_index = [](const Fetch* fetch) { return fetch->is_large() && !fetch->state.bytes_left; };
+    const bool only_indices = is_memory_limited() && std::ranges::any_of(entry.unloaded, lacks_index);
     for (Fetch* fetch : entry.unloaded) {
-      if (fetcher_.can_start(*fetch)) return {entry.job, fetch};
+      if (fetcher_.can_start(*fetch) && (!only_indices || lacks_index(fetch))) return {entry.job, fetch};
     }
-    bytes_ahead += entry.bytes_read;
+    bytes_ahead += is_memory_limited() ? entry.known_memory().coded : entry.bytes_read;
   }
   if (auto ahead = fetcher_.next_ahead(); ahead.first || !entries_.empty()) return ahead;
   const std::shared_ptr<Job> prefetch = fetcher_.next_prefetch();
@@ -379,7 +422,7 @@ void DrawQueue::finish_read(const ReadStep& step, Time now) {
     }
     const bool fails = step.failure && std::ranges::any_of(entry->unloaded, needs_it);
     if (fails) answer(*entry, *step.failure);
-    entry = fails ? drop(entry) : std::next(entry);
+    entry = fails ? drop(entry) : entry->job == step.job && can_never_fit(*entry) ? decline(entry) : std::next(entry);
   }
   if (0.7 * fetcher_.seconds_per_byte(speed()) > pace_before) decline_late(now);
 }

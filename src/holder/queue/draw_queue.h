@@ -126,6 +126,10 @@ class DrawQueue {
 
  private:
   struct Entry {
+    struct Memory {
+      double coded = 0, decoded = 0;
+    };
+
     std::shared_ptr<Job> job;
     Time deadline;
     bool yields_to_sketches = false;
@@ -142,6 +146,7 @@ class DrawQueue {
     double bytes_per_bit() const { return per_bit(job->task.bytes, bytes_done); }
     double bytes_left() const;
     bool is_loaded() const;
+    Memory known_memory() const;  // Of the bricks whose indices are at hand.
   };
   using Entries = std::list<Entry>;
 
@@ -158,6 +163,9 @@ class DrawQueue {
   bool is_parked(const Entry& entry) const {
     return uplink_.stalled.contains(entry.job->requester) && !has_room(entry);
   }
+  bool is_memory_limited() const { return most_drawing_bytes_ < std::numeric_limits<double>::infinity(); }
+  double most_bytes_ahead() const { return fetcher_.cache().limit_bytes() / 2.0; }
+  bool can_never_fit(const Entry& entry) const;
   bool has_memory(const Entry& entry) const {
     return entry.drawing_bytes > 0 || drawing_bytes_ + entry.decoded_bytes <= most_drawing_bytes_;
   }
@@ -169,6 +177,7 @@ class DrawQueue {
   void answer(Entry& entry, ResultKind kind);
   Entries::iterator erase(Entries::iterator entry);
   Entries::iterator drop(Entries::iterator entry);
+  Entries::iterator decline(Entries::iterator entry);
 
   int threads_;
   Starvation starvation_;

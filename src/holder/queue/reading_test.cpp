@@ -104,6 +104,77 @@ TEST_F(ReadingTest, WarmWorkIsDrawnWhileAnEarlierTaskWaitsForTheDisk) {
   EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2, 1));
 }
 
+// Room for two bricks' floats, and no cache.
+class ShortOfMemoryTest : public ReadingTest {
+ protected:
+  ShortOfMemoryTest() {
+    small.probed(kSpeed, 1);
+    small.limit_drawing_bytes(2 * kFloatBytes);
+  }
+
+  void order(TaskId id, int first_brick, int bricks, Duration time_left = 60s) {
+    const Task task{.id = id,
+                    .time_left = time_left,
+                    .blocks = {place(first_brick), {first_brick + bricks, 2, 1}},
+                    .levels = std::make_shared<const std::vector<Level>>(bricks, 0),
+                    .fingerprints = std::vector<Fingerprint>(bricks),
+                    .stripes = 1,
+                    .end_stripe = 1,
+                    .effort = 1000};
+    small.add(requester, {1, subject, {task}, reads_ahead}, now);
+  }
+
+  // With as many readers as there is work for. A fetch's first step reads only its index.
+  void read_side_by_side() {
+    while (small.has_reading()) {
+      std::vector<ReadStep> steps;
+      while (small.has_reading()) steps.push_back(small.start_read());
+      for (ReadStep& step : steps) {
+        const std::optional<size_t> left = step.fetch->state.bytes_left;
+        step.bytes = std::min(step.most_bytes, left.value_or(0));
+        step.state = {left.value_or(kBrickBytes) - step.bytes, kFloatBytes};
+        bytes_read += step.bytes;
+        small.finish_read(step, now);
+      }
+    }
+  }
+
+  BrickCache no_cache{0};
+  DrawQueue small{4, no_cache};
+};
+
+TEST_F(ShortOfMemoryTest, ATaskThatCanNeverFitGoesBackBeforeItsTilesAreRead) {
+  order(1, 1, 3);
+  order(2, 4, 2);  // Its floats alone would fit.
+  read_side_by_side();
+  EXPECT_EQ(small.totals().tasks_declined, 2);
+  EXPECT_EQ(bytes_read, 0);
+}
+
+TEST_F(ShortOfMemoryTest, ManyReadersGoNoFurtherAheadThanOne) {
+  for (int n = 1; n <= 4; ++n) order(n, n, 1);
+  read_side_by_side();
+  EXPECT_EQ(bytes_read, kBrickBytes);
+  EXPECT_TRUE(small.has_work());
+}
+
+TEST_F(ShortOfMemoryTest, ATaskThatIsDueSoonerIsReadOnceTheLoadedOneHasGone) {
+  order(1, 1, 1);
+  read_side_by_side();
+  order(2, 2, 1, 30s);
+  read_side_by_side();
+  EXPECT_EQ(bytes_read, kBrickBytes);
+  small.finish_turn(small.start_turn(), now);
+  read_side_by_side();
+  EXPECT_EQ(bytes_read, 2 * kBrickBytes);
+}
+
+TEST_F(ShortOfMemoryTest, NothingIsReadAheadThatTheCacheCannotKeep) {
+  reads_ahead = true;
+  order(1, 1, 3);
+  EXPECT_FALSE(small.has_reading());
+}
+
 TEST_F(ReadingTest, AnUrgentReadPassesOneThatHasBegunAndNeitherIsRepeated) {
   warm_up();
   add(1, 1);

@@ -4,6 +4,7 @@
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
+#include "common/tiles/coded_level.h"
 #include "common/volume/cut_levels.h"
 #include "holder/reducing/evaluator.h"
 #include "holder/reducing/peer_cut.h"
@@ -92,7 +93,7 @@ class Derivation {
   // `give_way` does not throw, so a write that has begun is finished.
   wire::Derived save(const Pace& pace, const Pace& give_way) {
     BlockBatch batch(from_wire(order_.of()), geometry_);
-    batch.voxels.reserve(stored_bytes(geometry_, blocks_));
+    batch.voxels.reserve(ample_coded_bytes(stored_bytes(geometry_, blocks_)));
     wire::Derived made;
     for (int64_t n = 0; n < blocks_.count(); ++n) {
       pace();
@@ -171,7 +172,7 @@ class Derivation {
 
 }  // namespace
 
-DeriveService::DeriveService(Node& node, Store& store, MemoryLimiter& memory, Pace pace, std::function<double()> cores)
+DeriveService::DeriveService(Node& node, Store& store, NewBlockRoom& memory, Pace pace, std::function<double()> cores)
     : node_(node), store_(store), memory_(memory), pace_(std::move(pace)), cores_(std::move(cores)) {
   node.router().serve<wire::DeriveBlocks, wire::Derived>(Role::gateway, std::bind_front(&DeriveService::derive, this));
   node.router().on<wire::StopDeriving>(
@@ -196,10 +197,12 @@ Async<Parcel<wire::Derived>> DeriveService::derive(Incoming<wire::DeriveBlocks> 
     const size_t unreadable_before = unreadable.size();
     for (const LevelBox& stage : derivation.stages(working_bytes(node_.config()))) {
       co_await derivation.fetch(node_.endpoint(), stage, *stop);
+      const std::shared_ptr<void> excess = co_await memory_.take_excess(derivation.memory_bytes());
       const auto work_out = [&] { derivation.work_out(stage, pace); };
       co_await run_on(*threads_, work_out);
     }
     if (unreadable.size() > unreadable_before) continue;
+    const std::shared_ptr<void> excess = co_await memory_.take_excess(derivation.memory_bytes());
     const auto save = [&] { return Parcel<wire::Derived>{derivation.save(pace, pace_)}; };
     co_return co_await run_on(*threads_, save);
   }

@@ -5,7 +5,7 @@
 #include "common/net/stoppable_calls.h"
 #include "common/node/node.h"
 #include "common/protocol/derivation.pb.h"
-#include "holder/store/memory_limiter.h"
+#include "holder/store/new_block_room.h"
 #include "holder/store/store.h"
 
 namespace dlvr {
@@ -15,14 +15,14 @@ namespace dlvr {
 class DeriveService {
  public:
   // `pace` lets frames go first. `cores` says how many the holder gets.
-  DeriveService(Node& node, Store& store, MemoryLimiter& memory, Pace pace, std::function<double()> cores);
+  DeriveService(Node& node, Store& store, NewBlockRoom& memory, Pace pace, std::function<double()> cores);
 
  private:
   Async<Parcel<wire::Derived>> derive(Incoming<wire::DeriveBlocks> call);
 
   Node& node_;
   Store& store_;
-  MemoryLimiter& memory_;
+  NewBlockRoom& memory_;
   const Pace pace_;
   const std::function<double()> cores_;
   MemoryLimiter turns_{256 << 20};

@@ -21,6 +21,9 @@ class AnswerRoom {
     co_return reply;
   }
 
+  // For other work, which must wait for no peer while it holds the result.
+  Async<std::shared_ptr<void>> lend(size_t bytes) { return memory_.take(bytes); }
+
  private:
   Async<std::shared_ptr<void>> take(ConnectionPtr caller, size_t bytes);
   Async<> watch(ConnectionPtr caller, std::weak_ptr<void> room);

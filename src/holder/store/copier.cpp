@@ -204,11 +204,14 @@ Async<std::vector<BlockKey>> Copier::gather_batch(const Gathering& gathering, st
   request.set_coarsest(kCoarsest);
   request.set_grant(gathering.grant);
   const uint64_t bytes = keys.size() * block_bytes(gathering.geometry, gathering.finest);
-  const auto room = co_await memory_.take(bytes + bytes / keys.size());  // One at a time is decoded.
+  const uint64_t peak_bytes = bytes + bytes / keys.size();  // One at a time is decoded.
+  const auto room = co_await memory_.take(peak_bytes);
   require_not_stopped(gathering.stop);
   const auto answer = co_await ask<wire::BlockCopies>(source, request, bytes);
+  if (!answer) co_return keys;
+  const auto excess = co_await memory_.take_excess(peak_bytes);
   const auto take = [&] { take_wanted(gathering, *answer, keys); };
-  if (answer) co_await workers_.write(take);
+  co_await workers_.write(take);
   co_return keys;
 }
 

@@ -2,7 +2,7 @@
 
 #include <stop_token>
 
-#include "holder/store/memory_limiter.h"
+#include "holder/store/new_block_room.h"
 #include "holder/store/workers.h"
 
 namespace dlvr {
@@ -10,7 +10,7 @@ namespace dlvr {
 // Brings blocks and regions from other holders to this one. common/protocol/storage.proto describes each call.
 class Copier {
  public:
-  Copier(Endpoint& endpoint, StorageWorkers& workers, MemoryLimiter& memory)
+  Copier(Endpoint& endpoint, StorageWorkers& workers, NewBlockRoom& memory)
       : endpoint_(endpoint), workers_(workers), memory_(memory) {}
 
   // After a stop they ask no source for more. What is on its way is still saved, so the next order finds it done.
@@ -46,7 +46,7 @@ class Copier {
 
   Endpoint& endpoint_;
   StorageWorkers& workers_;
-  MemoryLimiter& memory_;
+  NewBlockRoom& memory_;
 };
 
 }  // namespace dlvr

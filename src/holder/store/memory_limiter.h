@@ -34,10 +34,15 @@ class MemoryLimiter {
   Signal changed_;
 };
 
-// Other work gets as much as drawing: a quarter each for reductions and answers, and two for new blocks. With one
-// account, a reduction would wait for a derivation's fetches, and two holders' copies and answers for each other.
-inline size_t working_bytes(const NodeConfig& config, size_t quarters = 1) {
-  return config.holder.drawing_mb > 0 ? (static_cast<size_t>(config.holder.drawing_mb) << 20) / 4 * quarters : SIZE_MAX;
+// What reductions, derivations, copies and answers each get: together, as much as drawing. With one account, a
+// reduction would wait for a derivation's fetches, and two holders' copies and answers for each other.
+inline size_t working_bytes(const NodeConfig& config) {
+  return config.holder.drawing_mb > 0 ? (static_cast<size_t>(config.holder.drawing_mb) << 20) / 4 : SIZE_MAX;
+}
+
+// A holder with so little, as under 1 GB, keeps no freed memory for later.
+inline bool is_short_of_memory(const NodeConfig& config) {
+  return config.holder.drawing_mb > 0 && config.holder.drawing_mb < 300;
 }
 
 }  // namespace dlvr

@@ -53,7 +53,7 @@ class StorageService::Parts {
         heartbeat_(node.endpoint()),
         cutter_(store, pace),
         workers_(store, heartbeat_.counting(std::move(pace))),
-        copier_(node.endpoint(), workers_, new_blocks_),
+        copier_(node.endpoint(), workers_, copies_),
         evidence_(node, workers_),
         lost_tokens_(node, workers_, writers_, evidence_.folder()),
         watch_(node, store, std::move(start_again)) {
@@ -82,7 +82,7 @@ class StorageService::Parts {
     spawn(node.loop(), settle_doubts_forever(workers_, watch_, scrub_period));
   }
 
-  MemoryLimiter& new_blocks_memory() { return new_blocks_; }
+  NewBlockRoom& room_to_derive() { return derivations_; }
   FolderNote& folder_note() { return evidence_.folder(); }
 
   Async<> require_right(ConnectionPtr caller, std::string signed_grant, wire::TimestepKey of,
@@ -228,7 +228,9 @@ class StorageService::Parts {
   Node& node_;
   Store& store_;
   AnswerRoom answers_{working_bytes(node_.config())};
-  MemoryLimiter new_blocks_{working_bytes(node_.config(), 2)};
+  MemoryLimiter oversized_{0};
+  NewBlockRoom copies_{working_bytes(node_.config()), oversized_, answers_};
+  NewBlockRoom derivations_{working_bytes(node_.config()), oversized_, answers_};
   GrantChecker grants_;
   WriterLists writers_;
   LoaderHeartbeat heartbeat_;
@@ -252,7 +254,7 @@ Async<> StorageService::require_reader(ConnectionPtr caller, std::string grant, 
   return parts_->require_right(std::move(caller), std::move(grant), std::move(of), wire::StorageGrant::READ);
 }
 
-MemoryLimiter& StorageService::new_blocks_memory() const { return parts_->new_blocks_memory(); }
+NewBlockRoom& StorageService::room_to_derive() const { return parts_->room_to_derive(); }
 
 FolderNote& StorageService::folder_note() const { return parts_->folder_note(); }
 

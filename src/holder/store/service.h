@@ -4,7 +4,7 @@
 
 #include "common/node/node.h"
 #include "holder/store/folder_note.h"
-#include "holder/store/memory_limiter.h"
+#include "holder/store/new_block_room.h"
 #include "holder/store/store.h"
 
 namespace dlvr {
@@ -18,8 +18,7 @@ class StorageService {
   ~StorageService();
 
   FolderNote& folder_note() const;
-  // For blocks that are being copied or derived.
-  MemoryLimiter& new_blocks_memory() const;
+  NewBlockRoom& room_to_derive() const;
   // Throws a Fault unless the caller may read that timestep.
   Async<> require_reader(ConnectionPtr caller, std::string grant, wire::TimestepKey of) const;
 

@@ -24,6 +24,7 @@ void keep_freed_memory() {
 [[noreturn]] void run_holder(const std::filesystem::path& config_file) {
   keep_freed_memory();
   LimitEnforcer enforcer(config_file, join_while_resting);
+  if (is_short_of_memory(enforcer.config())) mallopt(M_MMAP_THRESHOLD, 512 << 10);
   Node node(enforcer.config());
   enforcer.follow_changes();
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20,
@@ -31,7 +32,7 @@ void keep_freed_memory() {
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
   DeriveService deriving(
-      node, store, storage.new_blocks_memory(), [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
+      node, store, storage.room_to_derive(), [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
   const auto after_all_frames = [&] {
     drawing.shared_cores().give_way();
     drawing.give_way();
