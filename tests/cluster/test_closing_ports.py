@@ -6,7 +6,7 @@ import contextlib
 import re
 import socket
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 
 import pytest
@@ -19,13 +19,33 @@ from uploads import Noise, block_bytes_on, status_of
 
 
 @contextlib.contextmanager
+def through_proxies(
+    cluster: Cluster, holders: list[Node], route: Callable[[int, socket.socket], None]
+) -> Iterator[None]:
+    """`route` gets a holder's port, and a call for it. The gateway has made its calls when this begins."""
+    with contextlib.ExitStack() as stack:
+        addresses = set()
+        for holder in holders:
+            address = stack.enter_context(serving(partial(route, int(holder.config["listen"].rpartition(":")[2]))))
+            rest = re.sub(r"(?m)^advertise = .*\n", "", holder.config_file.read_text())
+            holder.config_file.write_text(f"advertise = '{address}'\n{rest}")
+            holder.restart()
+            addresses.add(address)
+        wait_for(lambda: addresses <= {entry["address"] for entry in status_of(cluster)["holders"]}, "the addresses")
+        cluster.wait_until_serving()
+        wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_calling"] == 0, "the gateway to dial them")
+        yield
+
+
+def carry(source: socket.socket, sink: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        while data := source.recv(1 << 16):
+            sink.sendall(data)
+
+
+@contextlib.contextmanager
 def behind(firewall: str, cluster: Cluster, walled: list[Node]) -> Iterator[threading.Event]:
     closed = threading.Event()
-
-    def carry(source: socket.socket, sink: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                sink.sendall(data)
 
     def route(port: int, near: socket.socket) -> None:
         if closed.is_set():
@@ -36,17 +56,7 @@ def behind(firewall: str, cluster: Cluster, walled: list[Node]) -> Iterator[thre
             threading.Thread(target=carry, args=(far, near), daemon=True).start()
             carry(near, far)
 
-    with contextlib.ExitStack() as stack:
-        addresses = set()
-        for holder in walled:
-            address = stack.enter_context(serving(partial(route, int(holder.config["listen"].rpartition(":")[2]))))
-            rest = re.sub(r"(?m)^advertise = .*\n", "", holder.config_file.read_text())
-            holder.config_file.write_text(f"advertise = '{address}'\n{rest}")
-            holder.restart()
-            addresses.add(address)
-        wait_for(lambda: addresses <= {entry["address"] for entry in status_of(cluster)["holders"]}, "the addresses")
-        cluster.wait_until_serving()
-        wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_calling"] == 0, "the gateway to dial them")
+    with through_proxies(cluster, walled, route):
         yield closed
 
 

@@ -12,7 +12,6 @@ namespace dlvr {
 namespace {
 
 constexpr Duration kPatience = std::chrono::milliseconds(300);
-constexpr Duration kSparesPatience = std::chrono::seconds(1);
 constexpr double kPatientBytesPerSecond = 8e6;
 constexpr Duration kLongestSilence = std::chrono::seconds(5);  // Of a holder that is listed as live.
 
@@ -108,8 +107,8 @@ Fault no_live_copy(BlockId block, const std::string& problem, Freshness places) 
   return places == Freshness::current ? fault : from_memory(fault);
 }
 
-Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry,
-                                                            wire::BlockSet blocks) {
+Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry, wire::BlockSet blocks,
+                                                            Duration patience) {
   struct Search {
     static Async<> ask(std::shared_ptr<Search> self, Roster& roster, HolderId holder, Geometry geometry) {
       const std::set<BlockId> lacking = co_await roster.lacking(holder, geometry, self->blocks);
@@ -131,7 +130,7 @@ Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Ge
     ++search->unanswered;
     spawn(context.node.loop(), Search::ask(search, context.roster, id, geometry));
   }
-  if (search->unanswered > 0) co_await search->ended.wait(Clock::now() + kSparesPatience);
+  if (search->unanswered > 0) co_await search->ended.wait(Clock::now() + patience);
   co_return search->found;
 }
 

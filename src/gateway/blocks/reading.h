@@ -11,8 +11,11 @@ namespace dlvr {
 // A block may have moved from the places that are only remembered, so those prove nothing.
 Fault no_live_copy(BlockId block, const std::string& problem, Freshness places);
 
-// The live holders that soon say they have each of these blocks, on record or not.
-Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry, wire::BlockSet blocks);
+constexpr Duration kSparesPatience = std::chrono::seconds(1);
+
+// The live holders that say in time that they have each of these blocks, on record or not.
+Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry, wire::BlockSet blocks,
+                                                            Duration patience = kSparesPatience);
 
 // With kNoHolder for any that lack.
 Replicas first_three(std::span<const HolderId> holders);

@@ -20,6 +20,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTick = 20ms, kRetryPause = 250ms, kSearchPause = 2s;
+// Only a holder knows whether its fetches move, and it ends those that do not. Others take over its blocks meanwhile.
+constexpr Duration kLongestWithFetches = 1h;
+// Before a block is called missing, every live holder has had the time to answer.
+constexpr Duration kLastSearchPatience = 1min;
 constexpr size_t kMostBlocksOnLoop = 2048, kMostBlocksSought = 512;
 
 // A batch lasts many round trips, and so long that its result takes only a small share of either link.
@@ -214,7 +218,9 @@ class Round {
     *order.mutable_reduction() = job_.reduction;
     for (const Places& places : fields_) describe(places, blocks, holder, *order.add_fields());
     // Each of a holder's threads may begin a block at the last moment.
-    const Duration patience = time + transfer_time(level_bytes(job_));
+    const auto fetches = [](const wire::FieldBlocks& field) { return !field.elsewhere().empty(); };
+    const Duration patience =
+        std::ranges::any_of(order.fields(), fetches) ? kLongestWithFetches : time + transfer_time(level_bytes(job_));
     spawn(context_.node.loop(), ask(context_.roster, mailbox_, job_.room, holder, std::move(order), patience));
   }
 
@@ -272,17 +278,39 @@ Async<> look_up(Context& context, const FanOut& job, std::vector<Places>& fields
   }
 }
 
-// Asks all holders for the first of these blocks. Gives whether each has a live copy in every field.
-Async<bool> search(Context& context, std::span<const BlockId> blocks, std::vector<Places>& fields) {
-  blocks = blocks.first(std::min(blocks.size(), kMostBlocksSought));
-  const std::function search_field = [&](size_t field) -> Async<> {
-    Places& places = fields[field];
-    wire::BlockSet keys;
-    for (const BlockId block : blocks) add_key(keys, places.table.key_of(block));
-    places.found = co_await find_copies(context, places.table.geometry(), keys);
+// Asks all holders for these blocks. Gives those that have a live copy in every field.
+Async<std::vector<BlockId>> search(Context& context, std::span<const BlockId> blocks, std::vector<Places>& fields,
+                                   Duration patience) {
+  for (Places& places : fields) places.found.clear();
+  for (size_t first = 0; first < blocks.size(); first += kMostBlocksSought) {
+    const std::function search_field = [&](size_t field) -> Async<> {
+      Places& places = fields[field];
+      wire::BlockSet keys;
+      for (const BlockId block : blocks.subspan(first, std::min(kMostBlocksSought, blocks.size() - first)))
+        add_key(keys, places.table.key_of(block));
+      places.found.merge(co_await find_copies(context, places.table.geometry(), keys, patience));
+    };
+    co_await for_each_index(fields.size(), fields.size(), search_field);
+  }
+  std::vector<BlockId> live;
+  std::ranges::copy_if(blocks, std::back_inserter(live), [&](BlockId block) {
+    return std::ranges::all_of(fields, [&](const Places& places) { return places.found.contains(block); });
+  });
+  co_return live;
+}
+
+// Whether a holder of these blocks is down, but was not yet at that time.
+bool has_failed_after(const Roster& roster, Time time, std::span<const BlockId> blocks,
+                      std::span<const Places> fields) {
+  const auto is_recent = [&](HolderId holder) {
+    const Roster::Member* member = roster.find(holder);
+    return member && member->has_failed() && !member->has_failed_since(time);
   };
-  co_await for_each_index(fields.size(), fields.size(), search_field);
-  co_return std::ranges::all_of(fields, [&](const Places& places) { return places.found.size() == blocks.size(); });
+  return std::ranges::any_of(fields, [&](const Places& places) {
+    return std::ranges::any_of(blocks, [&](BlockId block) {
+      return !places.found.contains(block) && std::ranges::any_of(places.table.replicas()[block], is_recent);
+    });
+  });
 }
 
 }  // namespace
@@ -306,7 +334,7 @@ Async<BlockTable> saved_timestep(Context& context, DatasetPtr dataset, uint32_t 
 Async<LeftBlocks> fan_out(Context& context, const FanOut& job) {
   std::vector<BlockId> left = job.blocks;
   std::vector<Places> fields;
-  bool have_copies = false;
+  size_t left_at_last_search = 0;
   Freshness places = Freshness::from_memory;
   for (Time give_up = Time::max(), next_search;;) {
     co_await look_up(context, job, fields);
@@ -314,9 +342,18 @@ Async<LeftBlocks> fan_out(Context& context, const FanOut& job) {
     Round round(context, job, fields);
     left = co_await round.run(left);
     if (left.size() < before || give_up == Time::max()) give_up = Clock::now() + job.patience;
-    if (left.empty() || (Clock::now() > give_up && places == Freshness::current)) break;
+    if (left.empty()) co_return LeftBlocks{};
+    if (Clock::now() > give_up && places == Freshness::current) {
+      LeftBlocks kinds;
+      kinds.live = co_await search(context, left, fields, kLastSearchPatience);
+      if (!kinds.live.empty() && std::exchange(left_at_last_search, left.size()) != left.size()) continue;
+      std::ranges::set_difference(left, kinds.live, std::back_inserter(kinds.missing));
+      if (!has_failed_after(context.roster, Clock::now() - job.patience, kinds.missing, fields)) co_return kinds;
+      give_up = Clock::now() + kSearchPause;
+    }
     if (left.size() < before || Clock::now() >= next_search) {
-      have_copies = co_await search(context, left, fields);
+      co_await search(context, std::span(left).first(std::min(left.size(), kMostBlocksSought)), fields,
+                      kSparesPatience);
       const bool is_first = std::exchange(next_search, Clock::now() + kSearchPause) == Time();
       if (is_first || left.size() < before) continue;
     }
@@ -328,7 +365,6 @@ Async<LeftBlocks> fan_out(Context& context, const FanOut& job) {
       throw from_memory({FaultKind::unavailable, "no_live_copy", "some blocks have no live copy"});
     }
   }
-  co_return LeftBlocks{std::move(left), have_copies};
 }
 
 }  // namespace dlvr

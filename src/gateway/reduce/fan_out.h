@@ -26,8 +26,8 @@ Async<BlockTable> saved_timestep(Context& context, DatasetPtr dataset, uint32_t 
 
 // Those that no holder could do.
 struct LeftBlocks {
-  std::vector<BlockId> blocks;
-  bool have_copies = false;  // On holders that are up.
+  std::vector<BlockId> missing;  // No holder that is up has them, in some field.
+  std::vector<BlockId> live;     // The others.
 };
 
 // Throws likewise.

@@ -32,13 +32,13 @@ Async<std::invoke_result_t<Work>> off_loop_if_large(size_t size, Work work) {
   co_return co_await run_on(bulk_threads(), work);
 }
 
-Fault not_reduced(uint32_t timestep, const LeftBlocks& left) {
-  const std::span blocks(left.blocks);
-  if (left.have_copies) {
-    return {FaultKind::unavailable, "holder_busy",
-            fmt::format("timestep {} has {} blocks that their holders did not reduce in time, though they are up",
-                        timestep, blocks.size())};
-  }
+Fault holders_busy(uint32_t timestep, size_t blocks) {
+  return {FaultKind::unavailable, "holder_busy",
+          fmt::format("timestep {} has {} blocks that their holders did not reduce, though they are up and have them",
+                      timestep, blocks)};
+}
+
+Fault no_live_copies(uint32_t timestep, std::span<const BlockId> blocks) {
   constexpr size_t kMostNamed = 8;
   return {FaultKind::unavailable, "no_live_copy",
           fmt::format("timestep {} has {} blocks with no live copy ({}{}): allow_missing gives a result without them",
@@ -295,8 +295,9 @@ class Reducer {
     };
     co_await job.tick(0);
     const LeftBlocks left = co_await fan_out(context_, job);
-    if (!left.blocks.empty() && !request_.allows_missing) throw not_reduced(timestep, left);
-    missing.insert(missing.end(), left.blocks.begin(), left.blocks.end());
+    if (!left.missing.empty() && !request_.allows_missing) throw no_live_copies(timestep, left.missing);
+    if (!left.live.empty()) throw holders_busy(timestep, left.live.size());
+    missing.insert(missing.end(), left.missing.begin(), left.missing.end());
     // What has been deleted meanwhile is not shown.
     for (const DatasetPtr& dataset : datasets_)
       co_await find_same_dataset(context_, dataset->description.name, dataset->id, timestep);

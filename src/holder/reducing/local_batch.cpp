@@ -151,7 +151,7 @@ void LocalBatch::reduce(size_t piece, const Fetched& fetched) {
       reduce_block(index++, fetched, *reducer, *buffers);
       take_result(key.block, *reducer);
     } catch (const Fault& fault) {
-      if (is_stopped_) return;
+      if (is_stopped()) return;
       note_lacking(key.block, fault);
       reducer = take_reducer();
     }
@@ -257,13 +257,13 @@ void LocalBatch::reduce_slab(SlabScan& scan, const FetchTiles& fetch) {
     idle_reducers_.push_back(std::move(scan.reducer));
   } catch (const Fault& fault) {
     scan.is_done = true;
-    if (!is_stopped_) note_lacking(block, fault);
+    if (!is_stopped()) note_lacking(block, fault);
   }
   pace_();
 }
 
 void LocalBatch::pace() const {
-  if (is_stopped_) throw stopped();
+  if (is_stopped()) throw stopped();
   pace_();
 }
 

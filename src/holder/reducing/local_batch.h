@@ -60,8 +60,10 @@ class LocalBatch {
   static Fault stopped() { return {FaultKind::unavailable, "stopped", "the gateway no longer wants this"}; }
   // Whether its result is so large that it should begin no more pieces.
   bool is_full() const { return is_full_; }
-  void stop() { is_stopped_ = true; }
-  bool is_stopped() const { return is_stopped_; }
+  // Call it on the loop, since it ends the fetches.
+  void stop() { stop_.request_stop(); }
+  bool is_stopped() const { return stop_.stop_requested(); }
+  std::stop_token stop_token() const { return stop_.get_token(); }
 
  private:
   std::span<const BlockKey> keys_of(size_t field, size_t piece) const;
@@ -85,7 +87,8 @@ class LocalBatch {
   const size_t slabs_;  // In which a block is read. Several, if one of each field would not fit in the room.
   std::vector<std::vector<BlockKey>> keys_;  // By field.
   std::map<std::pair<size_t, BlockId>, const wire::SourcedBlocks*> sources_;
-  std::atomic<bool> is_stopped_ = false, is_full_ = false;
+  std::stop_source stop_;
+  std::atomic<bool> is_full_ = false;
 
   std::mutex mutex_;  // Guards the rest.
   std::vector<std::unique_ptr<BlockReducer>> idle_reducers_;

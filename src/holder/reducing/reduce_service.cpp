@@ -20,7 +20,7 @@ constexpr size_t kSlabsAtOnce = 2;  // They fill the room.
 constexpr Duration kLongestKept = 10min, kTidyPeriod = 2s;
 
 // A peer puts frames first, and reads all that it is asked for before it sends any.
-constexpr Duration kPatience = 100ms, kSlabPatience = 1s, kLeastTimeout = 3s, kAskedLastFor = 10s;
+constexpr Duration kPatience = 100ms, kSlabPatience = 1s, kLeastTimeout = 10s, kAskedLastFor = 10s;
 constexpr int kTimeoutFactor = 10;
 Duration slow_time(size_t bytes) { return from_seconds(static_cast<double>(bytes) / 20e6); }
 
@@ -127,6 +127,15 @@ Async<> ReduceService::reduce_whole(std::shared_ptr<LocalBatch> batch, size_t pi
   co_await run_on(*threads_, work);
 }
 
+// Calls that are no longer wanted would crowd out the others on a slow link.
+template <class Result>
+Async<Result> ReduceService::first_of(const LocalBatch& batch, Asked& asked, Hedging hedging,
+                                      std::function<Async<Result>(size_t)> ask) {
+  const std::stop_callback on_stop(batch.stop_token(), [&] { asked.ended.request_stop(); });
+  const std::shared_ptr<void> call_off(nullptr, [ended = asked.ended](void*) { ended.request_stop(); });
+  co_return co_await first_success(std::move(hedging), std::move(ask));
+}
+
 // Throws a Fault unless it brings some of the blocks.
 Async<LocalBatch::Fetched> ReduceService::fetch_from(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand,
                                                      size_t source, std::shared_ptr<Asked> asked) {
@@ -134,10 +143,11 @@ Async<LocalBatch::Fetched> ReduceService::fetch_from(std::shared_ptr<const Local
   if (source > 0) passed_over_[errand.sources[source - 1]->name()] = Clock::now();
   const wire::Source& from = *errand.sources[source];
   const ConnectionPtr peer = co_await dial_source(node_.endpoint(), from);
-  asked->at(source) = {peer, peer->calls_made() + 1};
+  asked->calls.at(source) = {peer, peer->calls_made() + 1};
   const wire::ReadBlocks request = batch->request_for(errand);
   const Duration patience = kLeastTimeout + kTimeoutFactor * slow_time(errand.keys.size() * batch->block_bytes());
-  const auto copies = co_await peer->transfer<wire::BlockCopies>(request, patience);
+  const auto copies =
+      co_await peer->transfer<wire::BlockCopies>(request, patience, Attachment(), asked->ended.get_token());
   const auto check = [&] { return batch->check_copies(errand, copies); };
   co_return co_await run_on(*threads_, check);
 }
@@ -150,13 +160,13 @@ Async<> ReduceService::fetch(std::shared_ptr<const LocalBatch> batch, LocalBatch
       put_slow_last(errand.sources);
       const auto asked = std::make_shared<Asked>();
       const auto moved = [asked](size_t source) {
-        const auto& [peer, calls] = asked->at(source);
+        const auto& [peer, calls] = asked->calls.at(source);
         return peer ? peer->bulk_reply_heard(calls) : Time();
       };
       const Hedging hedging{std::min<size_t>(errand.sources.size(), kCopies),
                             kPatience + slow_time(errand.keys.size() * batch->block_bytes()), Time::max(), moved};
       const std::function ask = [=, this](size_t source) { return fetch_from(batch, errand, source, asked); };
-      fetched.merge(co_await first_success(hedging, ask));
+      fetched.merge(co_await first_of(*batch, *asked, hedging, ask));
       std::erase_if(errand.keys, [&](const BlockKey& key) { return fetched.contains({errand.field, key.block}); });
     }
   } catch (const Fault& fault) {
@@ -170,20 +180,18 @@ Async<Need> ReduceService::fetch_tiles(std::shared_ptr<const LocalBatch> batch,
   put_slow_last(sources);
   const auto asked = std::make_shared<Asked>();
   const auto moved = [asked](size_t source) {
-    const ConnectionPtr& peer = asked->at(source).first;
+    const ConnectionPtr& peer = asked->calls.at(source).first;
     return peer ? peer->bulk_reply_heard(peer->calls_made()) : Time();
   };
   const Hedging hedging{std::min<size_t>(sources.size(), kCopies), kSlabPatience, Time::max(), moved};
-  const std::stop_source losers;
-  const std::shared_ptr<void> call_off(nullptr, [losers](void*) { losers.request_stop(); });
   const std::function ask = [=, this](size_t source) -> Async<Need> {
     if (batch->is_stopped()) throw LocalBatch::stopped();
     if (source > 0) passed_over_[sources[source - 1]->name()] = Clock::now();
     const ConnectionPtr peer = co_await dial_source(node_.endpoint(), *sources[source]);
-    asked->at(source).first = peer;
-    co_return co_await read_tiles_from(peer, request, need, losers.get_token());
+    asked->calls.at(source).first = peer;
+    co_return co_await read_tiles_from(peer, request, need, asked->ended.get_token());
   };
-  co_return co_await first_success(hedging, ask);
+  co_return co_await first_of(*batch, *asked, hedging, ask);
 }
 
 void ReduceService::put_slow_last(std::vector<const wire::Source*>& sources) const {

@@ -25,7 +25,10 @@ class ReduceService {
     Time kept_until = Time::max();
   };
   using Name = std::pair<const Connection*, uint64_t>;
-  using Asked = std::array<std::pair<ConnectionPtr, uint32_t>, kCopies>;  // Each peer, and the number of its call.
+  struct Asked {
+    std::array<std::pair<ConnectionPtr, uint32_t>, kCopies> calls;  // Each peer, and the number of its call.
+    std::stop_source ended;
+  };
 
   Async<Parcel<wire::Reduced>> reduce(Incoming<wire::ReduceBlocks> call);
   Async<> reduce_piece(std::shared_ptr<LocalBatch> batch, size_t piece, Time deadline);
@@ -35,6 +38,9 @@ class ReduceService {
                                         size_t source, std::shared_ptr<Asked> asked);
   Async<Need> fetch_tiles(std::shared_ptr<const LocalBatch> batch, std::vector<const wire::Source*> sources,
                           wire::ReadTiles request, Need need);
+  template <class Result>
+  static Async<Result> first_of(const LocalBatch& batch, Asked& asked, Hedging hedging,
+                                std::function<Async<Result>(size_t)> ask);
   void put_slow_last(std::vector<const wire::Source*>& sources) const;
   void drop(const Name& name);
   Async<> tidy_while_busy();
