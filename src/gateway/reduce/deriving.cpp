@@ -12,6 +12,7 @@
 #include "common/protocol/derivation.pb.h"
 #include "common/volume/level_box.h"
 #include "gateway/blocks/bulk_threads.h"
+#include "gateway/blocks/reading.h"
 #include "gateway/blocks/replica_writer.h"
 #include "gateway/blocks/saving.h"
 #include "gateway/reduce/fan_out.h"
@@ -59,15 +60,19 @@ Async<uint64_t> derive_on(Roster& roster, std::shared_ptr<CubeOrder> order, Hold
   }
 }
 
-void describe(Context& context, const BlockTable& table, const IndexBox& blocks, wire::DerivationInput& input) {
+// By input, the holders to take its blocks from in place of those on record.
+using Found = std::vector<std::map<BlockId, std::vector<HolderId>>>;
+
+void describe(Context& context, const BlockTable& table, const IndexBox& blocks, const Found::value_type& found,
+              wire::DerivationInput& input) {
   input.set_grant(context.grant(table.key(), wire::StorageGrant::READ));
   std::map<Replicas, wire::SourcedBlocks*> sets;
   for (int64_t n = 0; n < blocks.count(); ++n) {
     const BlockId block = table.geometry().block_id(blocks.at(n));
-    wire::SourcedBlocks*& set = sets[table.replicas()[block]];
+    Replicas peers = found.contains(block) ? first_three(found.at(block)) : table.replicas()[block];
+    wire::SourcedBlocks*& set = sets[peers];
     if (set == nullptr) {
       set = input.add_blocks();
-      Replicas peers = table.replicas()[block];
       std::ranges::rotate(peers, peers.begin() + (block + n) % kCopies);
       for (const HolderId peer : peers) {
         const Roster::Member* member = context.roster.find(peer);
@@ -161,17 +166,49 @@ class Deriver {
     const std::shared_ptr<void> leave(nullptr, [this](void*) { --under_way_; });
     for (TimeSlice slice; next_ < cubes_.count(); ++done_) {
       const CubeId cube = next_++;
-      co_await make(cube);
+      co_await make_from_any_copies(cube);
       co_await slice.yield_if_spent();
     }
   }
 
-  Async<> make(CubeId cube) {
+  Async<> make_from_any_copies(CubeId cube) {
+    std::exception_ptr failure;
+    try {
+      const Found on_record(inputs_.size());
+      co_return co_await make(cube, on_record);
+    } catch (const Fault& fault) {
+      if (fault.kind != FaultKind::unavailable || failure_.stop_requested()) throw;
+      failure = std::current_exception();
+    }
+    const Found spares = co_await find_spare_inputs(cubes_.blocks_of(cube).front());
+    if (failure_.stop_requested() || std::ranges::all_of(spares, [](const auto& found) { return found.empty(); }))
+      std::rethrow_exception(failure);
+    co_await make(cube, spares);
+  }
+
+  // Of the blocks that a holder has which is not on record.
+  Async<Found> find_spare_inputs(BlockId corner) {
+    const IndexBox blocks = input_blocks(corner);
+    Found spares;
+    for (const DatasetPtr& input : inputs_) {
+      const BlockTable table = co_await saved_timestep(context_, input, target_.timestep);
+      wire::BlockSet keys;
+      for (int64_t n = 0; n < blocks.count(); ++n) add_key(keys, table.key_of(table.geometry().block_id(blocks.at(n))));
+      spares.push_back(co_await find_copies(context_, table.geometry(), keys));
+      std::erase_if(spares.back(), [&](const auto& found) {
+        return std::ranges::all_of(found.second,
+                                   [&](HolderId holder) { return is_home(table.replicas()[found.first], holder); });
+      });
+    }
+    co_return spares;
+  }
+
+  Async<> make(CubeId cube, const Found& found) {
     const std::vector<BlockId> blocks = cubes_.blocks_of(cube);
     const std::optional<Replicas> preferred = co_await holders_for(cube);
     if (!preferred) co_return;
     const auto order = std::make_shared<CubeOrder>();
-    order->message = co_await message_for(blocks.front());
+    order->message = co_await message_for(blocks.front(), found);
     order->bytes = blocks.size() * block_bytes(target_.geometry());
     const auto writer =
         std::make_shared<ReplicaWriter>(context_, std::bind_front(derive_on, std::ref(context_.roster), order),
@@ -221,20 +258,24 @@ class Deriver {
     co_return layout->preferred_replicas(table, placed, placed.of(cubes_.blocks_of(cube).front()));
   }
 
-  Async<wire::DeriveBlocks> message_for(BlockId corner) {
+  // A cube's, and those that its margin reaches into.
+  IndexBox input_blocks(BlockId corner) const {
     const Geometry& geometry = target_.geometry();
+    const IndexBox cube = geometry.cell_around(geometry.block_at(corner), edge_to_derive(*target_.dataset));
+    return LevelBox{0, geometry.voxels_of(cube, 0, kUploadMargin)}.blocks(geometry);
+  }
+
+  Async<wire::DeriveBlocks> message_for(BlockId corner, const Found& found) {
     wire::DeriveBlocks message;
     *message.mutable_of() = to_wire(target_.key());
-    *message.mutable_geometry() = to_wire(geometry);
+    *message.mutable_geometry() = to_wire(target_.geometry());
     *message.mutable_formula() = formula_;
     message.set_id(random_id());
     message.set_corner(corner);
     message.set_edge(edge_to_derive(*target_.dataset));
-    const LevelBox box{
-        0, geometry.voxels_of(geometry.cell_around(geometry.block_at(corner), message.edge()), 0, kUploadMargin)};
-    for (const DatasetPtr& input : inputs_) {
-      const BlockTable table = co_await saved_timestep(context_, input, target_.timestep);
-      describe(context_, table, box.blocks(geometry), *message.add_inputs());
+    for (size_t input = 0; input < inputs_.size(); ++input) {
+      const BlockTable table = co_await saved_timestep(context_, inputs_[input], target_.timestep);
+      describe(context_, table, input_blocks(corner), found[input], *message.add_inputs());
     }
     co_return message;
   }
