@@ -22,6 +22,6 @@ These were weighed, and not built.
 **Cost.** 38 bytes for each 128 blocks in the catalog, and one more pass over each block's faces. Views of a mixture that meet no seam are refused too.
 
 **Limits.** Margins pass if they differ by under about 4 steps of float32, as a root mean square over all shared voxels. In 1024³ with blocks of 32, that is one voxel that is 0.5% off, or one face that is 0.01% off.
-A timestep with blocks that 0.4.0 recorded has no sums, and is drawn unchecked.
+A timestep with blocks that 0.4.0 recorded is drawn unchecked [until they have been read](older-timesteps-had-unchecked-seams.md).
 
 **Tests.** `test_seams.py`, `seams_test.cpp`.

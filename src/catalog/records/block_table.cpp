@@ -46,6 +46,14 @@ bool BlockTable::has_seams() const {
   return shows_seams(geometry_, all);
 }
 
+std::vector<uint32_t> BlockTable::unsummed_pages() const {
+  std::vector<uint32_t> pages;
+  for (const auto& [number, seams] : *page_seams_) {
+    if (is_complete() && seams.blocks < page_size(replicas_->size(), number)) pages.push_back(number);
+  }
+  return pages;
+}
+
 bool BlockTable::continues(const BlockTable& earlier) const {
   const auto is_kept = [&](BlockId block) {
     return is_saved(replicas()[block]) && fingerprints()[block] == earlier.fingerprints()[block];

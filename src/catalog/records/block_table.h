@@ -44,6 +44,8 @@ class BlockTable {
   Fingerprint content() const { return content_; }
   // Whether it is complete, and its blocks' margins are not their neighbours' voxels.
   bool has_seams() const;
+  // Those with blocks that lack their SeamSums, if it is complete. has_seams() is false while there are any.
+  std::vector<uint32_t> unsummed_pages() const;
   // Of the newest page.
   Revision revision() const { return revision_; }
 

@@ -226,7 +226,8 @@ Async<bool> BlockWriter::try_commit(const DatasetEntry& dataset, TimestepKey tim
     auto& [page, summaries] = draft;
     const std::string replicas_key = keys::of(keys::kReplicas, keys::Page{timestep, number});
     const std::string summaries_key = keys::of(keys::kSummaries, keys::Page{timestep, number});
-    if (page.replicas == stored_page(number).replicas) continue;
+    const ReplicasPage stored = stored_page(number);
+    if (page.replicas == stored.replicas && page.seams == stored.seams) continue;
     txn.unchanged.emplace_back(replicas_key, found[replicas_key].revision);
     txn.puts.push_back({replicas_key, page.encode()});
     if (summaries.empty()) continue;

@@ -53,6 +53,11 @@ ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, bool 
                     std::string& summaries) {
   const size_t slot = change.block % kPageBlocks;
   Replicas& replicas = page.replicas[slot];
+  if (change.sums_page) {
+    if (!std::ranges::all_of(page.replicas, is_saved)) return ChangeOutcome::conflict;
+    if (page.seams.blocks < page.replicas.size()) page.seams = change.seams;
+    return ChangeOutcome::done;
+  }
   if (is_saved(replicas)) {
     if (page.fingerprints[slot] != change.fingerprint) return ChangeOutcome::conflict;
     if (change.summary || replicas == change.replicas) return ChangeOutcome::done;

@@ -52,6 +52,7 @@ struct BlockChange {
   bool is_joint = false;           // It is made only if all that are written with it are.
   VoxelHash hash{};                // To save it.
   SeamSums seams;                  // Likewise.
+  bool sums_page = false;          // It only gives the block's page `seams`, which are over all the page's blocks.
 };
 
 enum class ChangeOutcome {
