@@ -58,8 +58,11 @@ DrawService::DrawService(Node& node, Store& store)
                       send_answers_soon();
                     }),
       uplink_(node.endpoint(), draw_threads_) {
-  if (const int64_t most_mb = node.config().holder.drawing_mb; most_mb > 0)
-    draw_threads_.with_queue([=](DrawQueue& queue) { queue.limit_drawing_bytes(most_mb << 20); });
+  if (const int64_t most_mb = node.config().holder.drawing_mb; most_mb > 0) {
+    // A cache takes in a task's tiles, unless it is too small for them.
+    const size_t free_tile_bytes = brick_cache_.limit_bytes() / (is_short_of_memory(node.config()) ? 2 : 1);
+    draw_threads_.with_queue([=](DrawQueue& queue) { queue.limit_drawing_bytes(most_mb << 20, free_tile_bytes); });
+  }
   add_routes(node.router());
   add_metrics(node.metrics());
   node.endpoint().on_accept([this](const ConnectionPtr& connection) {

@@ -287,12 +287,12 @@ double DrawQueue::most_unsent_bytes() const {
   return std::clamp(kMostUnsentSeconds * uplink_.bytes_per_s, kLeastUnsentLimit, kGreatestUnsentLimit);
 }
 
-// Tiles count too, beyond those that may be read ahead. The least memory allows for the tiles of one block.
+// Tiles count too, beyond a share that the cache's memory covers. The least memory allows for those of one block.
 bool DrawQueue::can_never_fit(const Entry& entry) const {
   if (!is_memory_limited()) return false;
   const Entry::Memory memory = entry.known_memory();
   const bool is_one_block = entry.job->fetches.size() <= (entry.job->subject->colours ? 2U : 1U);
-  return memory.decoded + (is_one_block ? 0 : std::max(memory.coded - most_bytes_ahead(), 0.0)) > most_drawing_bytes_;
+  return memory.decoded + (is_one_block ? 0 : std::max(memory.coded - free_tile_bytes_, 0.0)) > most_drawing_bytes_;
 }
 
 bool DrawQueue::has_room(const Entry& entry) const {

@@ -71,7 +71,9 @@ class DrawQueue {
   int threads() const { return threads_; }
   // A task waits until its bricks fit beside those of the tasks that are under way, and is handed back if they never
   // can.
-  void limit_drawing_bytes(double most) { most_drawing_bytes_ = most; }
+  void limit_drawing_bytes(double most, double free_tile_bytes = 0) {
+    most_drawing_bytes_ = most, free_tile_bytes_ = free_tile_bytes;
+  }
   void set_starvation(Starvation starvation) { starvation_ = starvation; }
 
   // Work waits while much is unsent to its requester. If some does, call this again soon.
@@ -182,6 +184,7 @@ class DrawQueue {
   int threads_;
   Starvation starvation_;
   double drawing_bytes_ = 0, most_drawing_bytes_ = std::numeric_limits<double>::infinity();
+  double free_tile_bytes_ = 0;
   Entries entries_;  // By priority, then deadline, then arrival.
   Time reviewed_;    // The latest time that it was told.
   std::vector<QueueAnswer> answers_;

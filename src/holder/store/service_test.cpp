@@ -182,7 +182,9 @@ TEST_F(StorageServiceTest, CopiesNothingForACallerThatHasLeft) {
   *fetch.add_wanted() = sourced(batch, {a.source});
   const std::stop_source caller;
   StorageWorkers workers(c.store, [&] { caller.request_stop(); });
-  MemoryLimiter memory(1);
+  MemoryLimiter oversized(0);
+  AnswerRoom answers(1);
+  NewBlockRoom memory(1, oversized, answers);
   Copier copier(loaned, workers, memory);
   EXPECT_THAT([&] { run_until_done(loop, copier.fetch(fetch, caller.get_token())); }, fails_as(FaultKind::unavailable));
   EXPECT_THAT(c.store.blocks(), IsEmpty());
