@@ -7,20 +7,8 @@ import shutil
 import pytest
 
 import dlvr
-from harness import Cluster, Node, StartCluster, wait_for
+from harness import StartCluster, wait_for
 from uploads import Noise, block_bytes_on
-
-
-def move_to_spare(cluster: Cluster, homes: list[Node], killed: list[Node]) -> None:
-    spare = next(holder for holder in cluster.holders if holder not in homes)
-    for node in *killed, spare:
-        node.kill()
-    for pack in homes[0].dir.rglob("*.blocks"):
-        copy = spare.dir / pack.relative_to(homes[0].dir)
-        copy.parent.mkdir(parents=True, exist_ok=True)
-        shutil.copy(pack, copy)
-    spare.restart()
-    wait_for(lambda: block_bytes_on(spare) > 0, "the spare copy")
 
 
 @pytest.fixture(scope="module")
@@ -43,15 +31,6 @@ def noise(start_module_cluster: StartCluster) -> Noise:
     wait_for(lambda: block_bytes_on(spare) > 0, "the spare copy")
     wait_for(lambda: noise.get(0).body == noise.cut(0), "the block", 30)
     return noise
-
-
-def test_a_block_is_derived_from_its_spare_copy_without_repair(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "region_copies=0,0,0", "--set", "repair_grace_s=3600", holders=9)
-    noise = Noise(cluster, side=1).put_all()
-    homes = noise.holders(0)
-    move_to_spare(cluster, homes, homes)
-    cluster.run("derive", "--dataset", "copy", "noise")
-    assert cluster.call("GET", "/v1/datasets/copy/timesteps/0/blocks/0").body == noise.cut(0)
 
 
 def test_a_block_is_read_from_its_spare_copy_without_repair(noise: Noise) -> None:

@@ -140,6 +140,10 @@ class Deriver {
     const BlockTable table = co_await context_.block_table(target_.dataset, target_.timestep);
     lost_ = co_await blocks_without_copies(context_, table);
     if (lost_.empty() && table.saved_count() == table.geometry().block_count()) co_return;
+    for (const DatasetPtr& input : inputs_) {
+      BlockTable places = co_await saved_timestep(context_, input, target_.timestep);
+      first_places_.push_back(std::move(places));
+    }
     const size_t jobs = 1 + std::clamp(context_.roster.members().size(), kFewestCubesAtOnce, kMostCubesAtOnce);
     const std::function job = [&](size_t number) -> Async<> {
       const std::shared_ptr<void> end_all(nullptr, [this](void*) {
@@ -186,12 +190,11 @@ class Deriver {
     co_await make(cube, spares);
   }
 
-  // Of the blocks that a holder has which is not on record.
+  // Of the blocks that a holder has which was not on record at the start.
   Async<Found> find_spare_inputs(BlockId corner) {
     const IndexBox blocks = input_blocks(corner);
     Found spares;
-    for (const DatasetPtr& input : inputs_) {
-      const BlockTable table = co_await saved_timestep(context_, input, target_.timestep);
+    for (const BlockTable& table : first_places_) {
       wire::BlockSet keys;
       for (int64_t n = 0; n < blocks.count(); ++n) add_key(keys, table.key_of(table.geometry().block_id(blocks.at(n))));
       spares.push_back(co_await find_copies(context_, table.geometry(), keys));
@@ -286,6 +289,7 @@ class Deriver {
   const wire::Formula& formula_;
   const Cubes cubes_{target_.geometry(), edge_to_derive(*target_.dataset)};
   std::vector<DatasetPtr> inputs_;
+  std::vector<BlockTable> first_places_;  // By input.
   std::set<BlockId> lost_;
   CubeId next_ = 0, done_ = 0;
   int under_way_ = 0;
