@@ -16,4 +16,4 @@ Before any block is listed, every live holder is asked for it and is waited for.
 **Cost.** A holder that is up but stuck can hold up a block that nobody else can do for an hour, and not for a minute. A call with `allow_missing` is now refused where it gave a wrong list.
 A reply that has begun is not taken back.
 
-**Tests.** `test_slow_peers.py`. None shows the search beyond 512 blocks, the wait for a holder that has just failed, or the ending of unwanted fetches.
+**Tests.** `test_slow_peers.py`. None shows the search beyond 512 blocks, or the ending of unwanted fetches.

@@ -3,6 +3,7 @@
 import http.client
 import json
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -162,6 +163,19 @@ def test_a_block_without_a_live_copy_is_awaited_and_then_named(cluster):
     rest = FIELDS["first"][0][~np.isin(x + 7 * (y + 7 * z), partial.missing_blocks)].astype(float)
     assert 0 in partial.missing_blocks and partial.count == np.isfinite(rest).sum()
     assert partial.integral == pytest.approx(np.nansum(rest), rel=1e-12)
+
+
+def test_holders_that_restart_are_awaited_though_blocks_may_be_missing(start_cluster):
+    cluster = start_cluster(holders=3)
+    client = dlvr.Client.local(cluster.dir)
+    client.upload("ones", np.ones((16,) * 3), progress=False)
+    for holder in cluster.holders:
+        holder.kill()
+    comeback = threading.Timer(3, cluster.holders[0].restart)
+    comeback.start()
+    found = client.statistics("ones", allow_missing=True)
+    comeback.join()
+    assert (found.count, found.missing_blocks) == (16**3, [])
 
 
 def test_damaged_copies_change_nothing(start_cluster):

@@ -24,6 +24,9 @@ constexpr Duration kTick = 20ms, kRetryPause = 250ms, kSearchPause = 2s;
 constexpr Duration kLongestWithFetches = 1h;
 // Before a block is called missing, every live holder has had the time to answer.
 constexpr Duration kLastSearchPatience = 1min;
+// How long to go on trying while no block can be had. The second is only for blocks whose holders have been down for
+// the first, or each timestep of a series would wait for them anew.
+constexpr Duration kPatience = 10s, kPatienceIfAllowed = 1s;
 constexpr size_t kMostBlocksOnLoop = 2048, kMostBlocksSought = 512;
 
 // A batch lasts many round trips, and so long that its result takes only a small share of either link.
@@ -304,7 +307,7 @@ bool has_failed_after(const Roster& roster, Time time, std::span<const BlockId> 
                       std::span<const Places> fields) {
   const auto is_recent = [&](HolderId holder) {
     const Roster::Member* member = roster.find(holder);
-    return member && member->has_failed() && !member->has_failed_since(time);
+    return member && !member->is_live() && !member->has_failed_since(time);
   };
   return std::ranges::any_of(fields, [&](const Places& places) {
     return std::ranges::any_of(blocks, [&](BlockId block) {
@@ -336,19 +339,25 @@ Async<LeftBlocks> fan_out(Context& context, const FanOut& job) {
   std::vector<Places> fields;
   size_t left_at_last_search = 0;
   Freshness places = Freshness::from_memory;
-  for (Time give_up = Time::max(), next_search;;) {
+  for (Time give_up = Time::max(), moved, next_search;;) {
     co_await look_up(context, job, fields);
     const size_t before = left.size();
     Round round(context, job, fields);
     left = co_await round.run(left);
-    if (left.size() < before || give_up == Time::max()) give_up = Clock::now() + job.patience;
+    if (left.size() < before || give_up == Time::max()) {
+      moved = Clock::now();
+      give_up = moved + (job.allows_missing ? kPatienceIfAllowed : kPatience);
+    }
     if (left.empty()) co_return LeftBlocks{};
     if (Clock::now() > give_up && places == Freshness::current) {
+      const Time since = Clock::now() - kPatience;
+      const bool was_away = has_failed_after(context.roster, since, left, fields);
       LeftBlocks kinds;
       kinds.live = co_await search(context, left, fields, kLastSearchPatience);
       if (!kinds.live.empty() && std::exchange(left_at_last_search, left.size()) != left.size()) continue;
       std::ranges::set_difference(left, kinds.live, std::back_inserter(kinds.missing));
-      if (!has_failed_after(context.roster, Clock::now() - job.patience, kinds.missing, fields)) co_return kinds;
+      const bool may_return = was_away || has_failed_after(context.roster, since, kinds.missing, fields);
+      if ((kinds.live.empty() || moved < since) && !may_return) co_return kinds;
       give_up = Clock::now() + kSearchPause;
     }
     if (left.size() < before || Clock::now() >= next_search) {

@@ -12,7 +12,7 @@ struct FanOut {
   uint32_t timestep = 0;
   const wire::Reduction& reduction;  // `take` may change it for the batches that follow.
   std::vector<BlockId> blocks;       // Rising.
-  Duration patience;                 // How long to go on trying while no block can be had.
+  bool allows_missing = false;
 
   // The result of some blocks, in no particular order. Calls do not overlap.
   std::function<Async<>(Parcel<wire::Reduced>)> take;

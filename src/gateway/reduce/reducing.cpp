@@ -18,11 +18,6 @@
 namespace dlvr {
 namespace {
 
-using namespace std::chrono_literals;
-
-// For holders that are restarted or paused, if some block has no other.
-constexpr Duration kPatience = 10s, kPatienceIfAllowed = 1s;
-
 // Of bins or blocks. Up to this, a trip to another thread would cost the loop as much as the work.
 constexpr size_t kMostOnLoop = 256, kPackedBytesPerBin = 32;
 
@@ -265,7 +260,7 @@ class Reducer {
   template <class Sums>
   Async<Sums> pass(wire::Reduction& reduction, const std::vector<std::string>& fields, uint32_t timestep,
                    std::vector<BlockId>& missing) {
-    FanOut job{datasets_, timestep, reduction, {}, request_.allows_missing ? kPatienceIfAllowed : kPatience};
+    FanOut job{datasets_, timestep, reduction, {}, request_.allows_missing};
     const auto begin = [&] {
       job.blocks = blocks_to_reduce(reduction);
       if (const auto found = request_.left_out.find(timestep); found != request_.left_out.end()) {
