@@ -11,4 +11,4 @@ Loans that were tried and did not come were [mended later](failed-loans-were-tim
 
 **Left.** A plan's first try still goes to a holder that can only answer that the colours are absent. The time of a relayed loan was not measured.
 
-**Test.** `test_colours_apart.py`.
+**Test.** `test_colours_apart.py`, which also has the night without part-time holders in which those holes came.

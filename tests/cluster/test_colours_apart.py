@@ -14,6 +14,7 @@ from harness import Cluster, Json, Node, StartCluster, afresh, manifest_of
 from test_cuts_and_surfaces import violations
 from test_derived import loaded
 from test_dialling_out import close_ports
+from test_part_time import declare
 from test_two_fields import VIEW, homes_of
 from test_unheard_holders import NO_REPAIR
 
@@ -137,3 +138,18 @@ def test_no_work_is_handed_back_because_its_lender_is_busy(start_cluster: StartC
         manifests = list(pool.map(partial(manifest_in_full, cluster), range(32, 56)))
     assert [manifest["blocks"]["level"] for manifest in manifests] == [[0]] * 24
     assert cluster.holders[0].log.read_text().count("debug: declined") == 0
+
+
+def test_both_fields_are_whole_at_night_though_their_steady_copies_lie_apart(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", *NO_REPAIR)
+    steady = [cluster.holders[0], cluster.holders[5]]
+    sleepers = cluster.holders[1:5]
+    load_on(cluster, "density", cluster.holders[:3])
+    load_on(cluster, "speed", cluster.holders[3:])
+    declare(cluster, sleepers)
+    close_ports(cluster, steady)
+    for holder in sleepers:
+        holder.kill()
+    cluster.wait_until_serving()
+    assert manifest_in_full(cluster)["blocks"]["level"] == [0]
+    assert dlvr.Client.local(cluster.dir).statistics("density * speed", timestep=0).count == 32**3
