@@ -91,12 +91,14 @@ def test_a_holder_whose_connection_leads_nowhere_calls_again(start_cluster: Star
             threading.Thread(target=carry, args=(far, near), daemon=True).start()
             carry(near, far)
 
-    own_address = gateway.config["listen"]
+    # The holder may remember the first address, which must not lead past the router.
+    first_address = gateway.config["listen"]
+    own_address = first_address.replace("127.0.0.1", "127.0.0.2")
     with serving(route) as router:
-        text = re.sub(r"(?m)^advertise = .*\n", "", gateway.config_file.read_text())
+        text = re.sub(r"(?m)^advertise = .*\n", "", gateway.config_file.read_text()).replace(first_address, own_address)
         gateway.config_file.write_text(f"advertise = '{router}'\n{text}")
         gateway.restart()
-        holder.config_file.write_text(holder.config_file.read_text().replace(own_address, router))
+        holder.config_file.write_text(holder.config_file.read_text().replace(first_address, router))
         close_ports(cluster, [holder])
         noise = Noise(cluster, side=1).put_all()
         before = len(lines)
