@@ -21,10 +21,13 @@ Under 1 GB a holder keeps no spares, decodes large bricks in turn, and gives fre
 | indices first, turns with answers, one spare | 265 to 408 | 356 to 414 | 366 to 474 |
 | no spares, no overtaking, buffers that do not grow | 211 to 404 | 289 to 352 | 301 to 444 |
 | memory given back, and every computing step takes turns | 202 to 379 | 254 to 362 | 385 to 456 |
+| as it was landed, four side by side | 28 of 28 passed | 339 to 368 | 429 to 450 |
 
 **Wrong guess.** That the earlier fix's 276 MiB was the peak. It was a run in which the kinds of work did not meet, and in the 24 traced runs that holder never drew a block at level 0.
 
-**Cost.** Only holders with a limit pay. They hand back more tasks of several large blocks, and a sketch aside, a large task waits for the one that is loaded. Under about 3 GB, a large read can wait while a new block is coded, and the reverse.
+**Cost.** Only holders with a limit pay. They hand back more tasks of several large blocks, and the gateway does not split those. With all three holders at 500 MB, two blocks of 256 of noise had level 0 in 0.6 s, and now have level 1 after the whole limit, as four always did.
+At 1 GB, four such blocks took 9 s in one try of two, until the whole cache was counted as room for tiles there. They take 0.7 s, as before.
+A large task waits for the one that is loaded. Under about 3 GB, a large read can wait while a new block is coded, and the reverse.
 
 **Limits.** Uploads, regions that are being assembled, and blocks that are read for their summaries or margins are in no account.
 

@@ -10,6 +10,6 @@
 
 **Cost.** Each such search is one call to every holder for each field, and waits up to 1 s for one that has stalled.
 
-**Test.** `test_spare_copies.py`. None shows `holder_busy`.
+**Test.** `test_spare_copies.py`. `test_slow_peers.py` shows `holder_busy`.
 
-**Still open.** Derivations wait until repair has recorded the spare. [Frames](spare-copy-was-not-drawn.md) no longer do.
+[Derivations](spare-copy-was-not-derived-from.md) and [frames](spare-copy-was-not-drawn.md) had the same bug.
