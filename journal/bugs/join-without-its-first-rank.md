@@ -14,4 +14,5 @@
 
 **Parts that their coordinates place.** A later model's lead was that `rank1` to `rank3` load when the file of `rank0` is gone, since some codes count from 1. They are now refused if one more part
 would make the whole begin at zero, or centre it there. A sound run that counts from 1 and lies just so needs `--sparse`. Anywhere else the files are those of a sound run, and nothing can show the loss.
-The test is `test_coordinates_show_whether_ranks_count_from_one`.
+At first a part's stored width was taken, and a model testing it got past with ghost cells, shared points and a spare cell.
+The tests are `test_coordinates_show_whether_ranks_count_from_one` and `test_rank_0_is_missed_among_parts_of_other_widths`.

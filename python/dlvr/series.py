@@ -51,15 +51,32 @@ def _require_no_doubtful_time(volumes: Sequence[Volume], earlier_times: Callable
         sure.add(time)
 
 
+def _counted_from_their_dates(volumes: list[Volume]) -> list[Volume]:
+    """A bare time may or may not count from its file's date. It does if it would otherwise contradict the dates."""
+    clocks = [(it.time_units or "s") + it.source.date for it in volumes]
+    own = [it.time for it in volumes if it.time is not None and it.has_arrays_time and " since " not in it.time_units]
+    if len(own) < len(volumes) or len({it.source.date for it in volumes}) < 2:
+        return volumes
+    recounted = (
+        time if clock == clocks[0] else counted_like(time, clock, clocks[0])
+        for time, clock in zip(own, clocks, strict=True)
+    )
+    times = [time for time in recounted if time is not None]
+    if len(times) < len(own) or [time for _, time in sorted(zip(times, own, strict=True))] == sorted(set(own)):
+        return volumes
+    return [it.dated(time, volumes[0].time_units) for it, time in zip(volumes, times, strict=True)]
+
+
 def _on_one_clock(volumes: list[Volume], stated: Json) -> list[Volume]:
     """Times from other dates are brought to the first's. Those from no stated start count only if they carry on."""
     units = volumes[0].time_units if volumes else ""
     recounted = [counted_like(it.time, it.time_units, units) if it.time is not None else None for it in volumes]
     volumes = [it if time is None else it.dated(time, units) for it, time in zip(volumes, recounted, strict=True)]
     times = [it.time for it in volumes if it.time is not None and it.time_units == units]
-    rise = len(times) == len(volumes) and times == sorted(set(times))
+    differ = len(set(times)) == len(volumes) and len({it.source.date for it in volumes}) == 1
+    agree = differ and (times == sorted(times) or not all(it.may_count_from_own_start for it in volumes))
     is_placeholder = times == [0] and volumes[0].is_only_moment
-    if rise and not is_placeholder and "times" not in stated:
+    if agree and not is_placeholder and "times" not in stated:
         return volumes
     return [it.dated(None, "") if it.may_count_from_own_start else it for it in volumes]
 
@@ -75,7 +92,7 @@ def as_volumes(
     if stated.get("origin") is not None:
         place["origin"] = 0, 0, 0  # So that none is looked for. The true one follows, with its units.
     volumes = [(it if isinstance(it, Volume) else Volume(it, **place)).restated(stated) for it in timesteps]
-    volumes = _on_one_clock(volumes, stated)
+    volumes = _on_one_clock(_counted_from_their_dates(volumes), stated)
     times = [volume.time for volume in volumes if volume.time is not None]
     units = {respelled(volume.time_units): volume.time_units for volume in volumes}.values()
     if len(times) == len(volumes) and len(units) > 1 and "times" not in stated:
@@ -223,7 +240,7 @@ def _conversion(volumes: Sequence[Volume]) -> Json:
     labels = {"field": f"{volume.group}/{volume.field}" if volume.group else volume.field, "units": volume.stored_units}
     known = {key: text for key, text in labels.items() if len(text.encode()) <= _LONGEST_LABEL}
     turning: Json = {"flipped": volume.flipped, "transposed": volume.transposed}
-    turning |= {"axes": volume.axes} if volume.transposed else {}
+    turning |= {"axes": volume.order} if volume.transposed else {}
     turning["turned_by_file"] = any(volume.turned_by_file for volume in volumes)
     compared = {"fills": sorted(fills)} if fills.issuperset(given) else {}
     return known | turning | compared | {"scale": volume.total_scale, "offset": volume.offset or 0}

@@ -112,12 +112,13 @@ _FIRST_MODIFIED_JULIAN_DAY = datetime(1858, 11, 17)
 
 
 def _fits_start(time_units: str) -> Fraction | None:
-    """In days, of units such as "s since MJDREFI 60000 since MJDREFF 0.5". The keywords rank as in FITS."""
+    """In days, of units such as "s since MJDREFI 60000 since MJDREFF 0.5". Writers put in a zero by default."""
     said = dict(start.partition(" ")[::2] for start in time_units.split(" since ")[1:])
     try:
         for key, first in ("MJDREF", "0"), ("JDREF", "2400000.5"):
-            if parts := [said[it] for it in ([key + "I", key + "F"] if key + "I" in said else [key]) if it in said]:
-                return sum(map(Fraction, parts), -Fraction(first))
+            parts = [said[it] for it in ([key + "I", key + "F"] if key + "I" in said else [key]) if it in said]
+            if days := sum(map(Fraction, parts)):
+                return days - Fraction(first)
         span = datetime.fromisoformat(said["DATEREF"]) - _FIRST_MODIFIED_JULIAN_DAY
     except (KeyError, TypeError, ValueError):
         return None

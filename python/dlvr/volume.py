@@ -247,10 +247,10 @@ class Volume:
     def orientation(self) -> str:
         """How its axes are taken, for people to read."""
         is_default = self.axes is None and not any(self.source.axes[axis].role for axis in self.kept_axes)
-        return self._order + " (default)" * is_default + f", flipped along {self._turned}" * bool(self._turned)
+        return self.order + " (default)" * is_default + f", flipped along {self._turned}" * bool(self._turned)
 
     @property
-    def _order(self) -> str:
+    def order(self) -> str:
         return "".join("zyx"[self.kept_axes.index(axis)] for axis in sorted(self.kept_axes))
 
     @property
@@ -278,7 +278,7 @@ class Volume:
             "path": list(os.fsencode(source.other_files[0])),  # Its bytes need not be text.
             "start": source.raw_offset + (self.at or 0) * math.prod(self.shape) * dtype.itemsize,
             "type": dtype.str,
-            "axes": self._order,
+            "axes": self.order,
             "flipped": self._turned,
             "fills": [repr(float(fill)) for fill in encoding.fill_values],
             "scale": encoding.scale,
@@ -406,6 +406,9 @@ class Volume:
         roles = self.source.own_roles or [axis.role for axis in self.source.axes]
         named = "".join(roles[axis] for axis in sorted(self.kept_axes))
         self.transposed = self.axes not in (None, named if named in grid.ORDERS else "zyx")
+        if former := self.source.former_descents:  # So that it cannot join timesteps that were turned otherwise.
+            self._said_to_descend = {name for name, axis in zip("zyx", self.kept_axes, strict=True) if former[axis]}
+            self.transposed = self.order != "zyx"
 
         found = None if self._irregularity else grid.place(axes, self.shape[::-1])
         if not found and self.spacing is None and any(axis.extent for axis in axes):

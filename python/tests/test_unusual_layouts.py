@@ -1,5 +1,7 @@
 """Units, axes and gaps in less usual forms load rightly, or are refused."""
 
+import itertools
+
 import h5py
 import numpy as np
 import pytest
@@ -65,7 +67,7 @@ def test_origin_and_delta_do_not_overrule_the_axes(tmp_path, way):
     volume = open_volume(tmp_path / "a.h5", axes="xyz") if way == "option" else Volume(named)
     np.testing.assert_array_equal(whole(volume), RAMP)
     assert (volume.origin, volume.spacing) == ([9.75, 19, 28.5], [0.5, 2, 3])
-    assert (volume.length_units, volume.transposed) == ("km" * (way == "coordinates"), way == "option")
+    assert (volume.length_units, volume.transposed) == ("km" * (way == "coordinates"), True)
 
 
 def test_an_axis_without_units_is_in_the_datasets():
@@ -119,8 +121,7 @@ def masked_store(path, mask, planes=64, side=16):
     return values
 
 
-@pytest.mark.parametrize("side", [8, 16])
-@pytest.mark.parametrize("mask", MASKS)
+@pytest.mark.parametrize(("mask", "side"), [*itertools.product(MASKS, (8, 16)), ("coast", (1, 64, 64))])
 def test_a_mask_does_not_hide_absent_chunks(tmp_path, mask, side):
     values = masked_store(tmp_path / "whole", mask, side=side)
     np.testing.assert_array_equal(whole(open_volume(tmp_path / "whole")), values)
@@ -137,6 +138,20 @@ def test_a_field_that_narrows_fast_does_not_hide_absent_chunks(tmp_path):
     store[:32] = np.where(np.hypot(X - 32, Y - 32) < 40 - Z, 1.0 + X, np.nan)[:32]
     with pytest.raises(BadVolume, match="incomplete"):
         whole(open_volume(tmp_path))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its gap is one with the land's")
+def test_a_coast_does_not_hide_a_lost_chunk_beside_it(tmp_path):
+    masked_store(tmp_path, "coast")
+    (tmp_path / "0.0.2").unlink()
+    with pytest.raises(BadVolume, match="incomplete"):
+        whole(open_volume(tmp_path))
+
+
+def test_a_basin_with_a_flat_floor_may_leave_out_its_deepest_levels(tmp_path):
+    values = np.where(np.minimum(35, 80 - 2.4 * np.hypot(X - 32, Y - 32)) >= Z, 1.0 + X, np.nan)
+    zarr.array(values, store=str(tmp_path), chunks=(1, 64, 64), fill_value=np.nan, write_empty_chunks=False)
+    np.testing.assert_array_equal(whole(open_volume(tmp_path)), values)
 
 
 @pytest.mark.parametrize("mask", ["one cell", "speckle", "ground"])
@@ -231,6 +246,7 @@ def ome(path, count, step, start=0, unit="second"):
         ([(2, 5)], [0, 5]),
         ([(1, 5), (1, 5, 5)], [0, 5]),
         ([(2, 5, 100), (2, 5, 10)], [10, 15, 100, 105]),
+        ([(1, 5, 10), (1, 5), (1, 5, 20)], [0, 10, 20]),
         ([(2, 1, 0, "")], None),
         ([(1, 1)], None),
         ([(1, 1), (1, 1)], None),
@@ -264,8 +280,9 @@ KINDS = {"kinds": ["domain", "domain", "domain", "time"], "units": ["", "", "", 
         ("ramp", IN_SPACE_AND_TIME | {"space directions": STEPS[:3], "space origin": [1, 1, 1, 9]}, [9]),
         ("[ramp] * 2", KINDS | {"axis 3 index type": "numeric", "axis 3 index values": "1.5 4"}, [1.5, 4]),
         ("[ramp]", KINDS | {"axis mins": [0, 0, 0, 9]}, [9]),
-        ("ramp", {"time": "2.5"}, [2.5]),
-        ("ramp", {"time": "noon"}, [None]),
+        ("ramp", {"date": "20230225", "time": "235010"}, [None]),
+        ("[ramp] * 2", {"axis mins": [0, 0, 0, 0]}, [None, None]),
+        ("[ramp] * 2", {"space dimension": 4, "space directions": STEPS, "space origin": [1, 2, 3, 0]}, [None, None]),
     ],
 )
 def test_nrrd_keeps_its_times(tmp_path, values, header, found):
@@ -273,7 +290,7 @@ def test_nrrd_keeps_its_times(tmp_path, values, header, found):
 nrrd.write("volume", values := np.array({values}), {header}, index_order="C")
 volumes = dlvr.readers.open_timesteps("volume") if values.ndim == 4 else [dlvr.open_volume("volume")]
 assert [volume.time for volume in volumes] == {found}
-assert volumes[0].time_units == {"" if "time" in header else "s"!r}"""
+assert volumes[0].time_units == {"" if None in found else "s"!r}"""
     read = read_with_newer_libraries(tmp_path, writing, **({} if values == "ramp" else {"at": 0}))
     np.testing.assert_array_equal(read["values"], RAMP)
 
@@ -310,12 +327,12 @@ def test_halves_of_two_dumps_are_no_timesteps(moved, is_whole):
     assert [volume.time for volume in join_parts(parts, origin=(0, 0, 0), sparse=not is_whole)] == [1, 2]
 
 
-@pytest.mark.parametrize("units_in", ["/", "Header"])
+@pytest.mark.parametrize(("units_in", "units"), [("/", "s"), ("Header", "s"), ("/", ["s"])])
 @pytest.mark.parametrize("time_in", ["/", "Header", "a number", "an array"])
-def test_a_files_units_of_time_hold_wherever_its_time_is(tmp_path, time_in, units_in):
+def test_a_files_units_of_time_hold_wherever_its_time_is(tmp_path, time_in, units_in, units):
     with h5py.File(tmp_path / "a.h5", "w") as file:
         file.create_group("Header")
-        file["rho"], file[units_in].attrs["time_units"] = RAMP[None], "s"
+        file["rho"], file[units_in].attrs["time_units"] = RAMP[None], units
         (file[time_in].attrs if time_in in file else file)["time"] = [5.0] if time_in == "an array" else 5.0
     volume = open_volume(tmp_path / "a.h5", at=0 if time_in == "an array" else None)
     assert dataset_of(volume, time_units="ms")["times"] == [5000]
@@ -328,3 +345,73 @@ def test_extensions_of_fits_are_told_apart(tmp_path):
     assert dataset_of(*volumes[:2])["timesteps"] == dataset_of(*volumes, field="B")["timesteps"] / 2 == 2
     with pytest.raises(BadVolume, match="one field"):
         dataset_of(*volumes[2:])
+
+
+@pytest.mark.parametrize(
+    ("seconds", "marks", "times"),
+    [
+        ((80000, 600), [{"MJDREF": 0.0}] * 2, None),
+        ((0, 0), [{"MJDREF": 0.0}] * 2, None),
+        ((60, 600), [{"MJDREF": 0.0, "DATE-OBS": f"2023-02-2{n}"} for n in (5, 6)], None),
+        ((80000, 600), [{"MJDREF": 0.0, "DATEREF": f"2023-02-2{n}"} for n in (5, 6)], [80000, 87000]),
+        ((80000, 600), [{"MJDREF": 60000, "TIMEOFFS": n} for n in (0, 86400)], [80000, 87000]),
+        ((0, 0), [{"TIME": 1.0}, {"TIME": 2.0}], [1, 2]),
+    ],
+)
+def test_an_axis_of_utc_keeps_a_series_in_order(tmp_path, seconds, marks, times):
+    files = [write_fits(tmp_path / f"{n}.fits", RAMP[None], [*SPACE, ("UTC", seconds[n])], **marks[n]) for n in (0, 1)]
+    volumes = as_volumes(list(map(open_volume, files)), {})
+    assert [(it.path, it.time) for it in volumes] == list(zip(map(str, files), times or [None] * 2, strict=True))
+
+
+def test_a_dataset_records_a_flip_that_earlier_releases_missed(tmp_path):
+    volume = open_volume(write_fits(tmp_path / "a.fits", RAMP[..., None], [("STOKES",), *SPACE]))
+    assert dataset_of(volume)["conversion"]["flipped"] == "z"
+
+
+@pytest.mark.parametrize(("firsts", "step"), [((30, 20, 10), 1), ((0, 0, 0), 1), ((0, 0, 0), 2)])
+def test_a_cut_keeps_its_place_beside_origin_and_delta(firsts, step):
+    places = {name: first + np.arange(n) for name, first, n in zip("zyx", firsts, RAMP.shape, strict=True)}
+    array = xarray.DataArray(RAMP, places, attrs={"origin": [10, 20, 30], "delta": [step] * 3})
+    volume = Volume(array.isel(x=slice(2 * any(firsts), None), z=slice(None, None, -1)))
+    np.testing.assert_array_equal(whole(volume), RAMP[..., 2 * any(firsts) :])
+    assert volume.origin == [10 + 2 * any(firsts) - step / 2, 20 - step / 2, 30 - step / 2]
+
+
+def test_origin_and_delta_settle_no_doubt_of_the_order(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        (rho := file.create_dataset("rho", data=RAMP.T)).attrs.update(origin=[0, 0, 0], delta=[2, 2, 2], axes="xyz")
+        with pytest.raises(BadVolume, match="--axes"):
+            Volume(rho)
+        file.update({name: 2.0 * np.arange(n) for name, n in zip("xyz", rho.shape, strict=True)})
+        np.testing.assert_array_equal(whole(Volume(rho)), RAMP)
+
+
+@pytest.mark.parametrize(("ghosts", "shared", "spare"), [(1, 0, 0), (0, 1, 0), (0, 0, 1)])
+def test_rank_0_is_missed_among_parts_of_other_widths(tmp_path, ghosts, shared, spare):
+    for n in 1, 2:
+        x = np.arange(8 * n - ghosts, 8 * n + 8 + ghosts + shared) + spare + 0.5 * (not shared)
+        places = {"z": np.arange(4.0), "y": np.arange(4.0), "x": x}
+        xarray.DataArray(np.tile(x, (4, 4, 1)), places, name="rho").to_netcdf(tmp_path / f"rank{n}.nc")
+    with pytest.raises(BadVolume, match="lack 0"):
+        join_parts(sorted(tmp_path.iterdir()), ghost_cells=ghosts)
+
+
+@pytest.mark.parametrize(("own", "times"), [((80000, 600), [80000, 87000]), ((0, 0), [0, 86400]), ((5, 9e4), [5, 9e4])])
+def test_the_keyword_time_does_not_contradict_the_files_dates(tmp_path, own, times):
+    files = [write_fits(tmp_path / f"{n}.fits", RAMP, [], TIME=own[n], MJDREF=60000 + n) for n in (0, 1)]
+    volumes = as_volumes(list(map(open_volume, files)), {})
+    assert [(it.path, it.time) for it in volumes] == list(zip(map(str, files), times, strict=True))
+
+
+def test_extensions_name_fields_where_btype_does_not(tmp_path):
+    def cubes(*names, **marks):
+        units = [fits.ImageHDU(RAMP, fits.Header(marks), name) for name in names]
+        fits.HDUList([fits.PrimaryHDU(), *units]).writeto(path := tmp_path / f"{names[0]}.fits")
+        return [open_volume(path, name) for name in names]
+
+    for earlier, later in ("CUBE1", "CUBE2"), ("T=0.5", "T=1"):
+        assert dataset_of(*cubes(earlier), *cubes(later))["timesteps"] == 2
+    for volumes in cubes("SCI", "ERR", BTYPE="Intensity"), [*cubes("DENSITY"), *cubes("PRESSURE")]:
+        with pytest.raises(BadVolume, match="one field"):
+            dataset_of(*volumes)

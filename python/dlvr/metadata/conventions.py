@@ -38,11 +38,11 @@ def interpret(variable: Variable, order: str | None) -> Described:
     if len(axes) >= 3:
         for convention in _auxiliary_coordinates, _array_of_times, _open_pmd, _ome:
             convention(variable, found)
-        _carpet(variable, found, order)
         fields = []
         if not any(axis.extent for axis in found.axes[-3:]):
             found.own_roles = [axis.role for axis in found.axes]
             fields = _coordinate_arrays(variable, found, order)
+        _carpet(variable, found, order)
         note_what_is_unread(variable, found, fields)
         for axis in found.axes if len(axes) > 3 else ():
             if axis.times is not None and axis.role in ("t", ""):
@@ -278,15 +278,20 @@ def _carpet(variable: Variable, found: Described, order: str | None) -> None:
     origin, delta = (np.ravel(variable.attributes.get(name, [])) for name in ("origin", "delta"))
     numbers = [number for number, axis in enumerate(found.axes) if axis.role != "t"][-3:]
     axes = [found.axes[number] for number in numbers]
-    is_placed = all(axis.extent and not axis.extent.is_counter for axis in axes)
-    if not len(origin) == len(delta) == len(axes) == 3 or is_placed:
+    if not len(origin) == len(delta) == len(axes) == 3:
         return
-    found.own_roles = [axis.role for axis in found.axes]
-    for axis, role in zip(axes, order or grid.order_of(axes, [found.shape[n] for n in numbers]) or "", strict=False):
+    found.former_descents = [False] * (len(found.axes) - 3) + [bool(step < 0) for step in delta[::-1]]
+    sizes, is_carpets = [found.shape[number] for number in numbers], "iorigin" in variable.attributes
+    for axis, size, role in zip(axes, sizes, order or grid.order_of(axes, sizes) or "", strict=False):
         first, step = (float(each["xyz".index(role)]) for each in (origin, delta))
-        axis.role = role
-        if not axis.extent or axis.extent.is_counter:
+        axis.role = axis.role or role * is_carpets
+        if not (own := axis.extent):
             axis.extent = Extent(first - step / 2, step)
+        elif own.is_counter and own.step:
+            begins = own.start + own.step / 2
+            least = min(begins, begins + own.step * (size - 1))
+            if step != 1 or (first and least in (0, 1)):  # The coordinates only number its cells.
+                axis.extent = Extent(first + step * (own.start - (least == 1)), step * own.step)
 
 
 def _ome(variable: Variable, found: Described) -> None:

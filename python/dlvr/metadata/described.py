@@ -85,6 +85,9 @@ class Described:
     path: str = ""
     has_new_factor: bool = False  # Its encoding has one that release 0.2.0 did not apply.
     own_roles: Sequence[str] = ()  # If some of the axes' roles may have come from an order that the user stated.
+    # Which axes descended for release 0.4.0, if it took them for z, y and x, whatever else the file says of them.
+    former_descents: Sequence[bool] = ()
+    date: str = ""  # From which its times may count.
     is_unwritten: FinderOfUnwritten = nothing_is_unwritten
     other_files: Sequence[str] = ()  # That hold some of its values.
     raw_offset: int | None = None  # Where it starts, if it lies in its one file in one piece, in C's order.

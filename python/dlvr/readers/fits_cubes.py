@@ -18,6 +18,7 @@ from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along, role_of
 from ..metadata.described import Described, LazyArray
 from ..pieces import boxes
+from ..units import factor
 from .raw_array import RawArray
 
 _SIGN_BIT = 1 << 63
@@ -120,9 +121,10 @@ def _place(found: Described, header: Any) -> None:
         return _is_time(header, n) or (is_other and found.shape[-n] == 1)
 
     numbers = list(range(1, len(found.shape) + 1))
+    _place_first_three(found, header)
     if sum(not is_aside(n) for n in numbers) < 3 or not any(map(is_aside, (1, 2, 3))):
-        _place_first_three(found, header)
         return
+    found.former_descents = [axis.descends for axis in found.axes]
     order = sorted(numbers, key=is_aside)
     shape = tuple(found.shape[-n] for n in reversed(order))
     in_order = Described(np.broadcast_to(0, shape))
@@ -182,20 +184,49 @@ def _place_first_three(found: Described, header: Any) -> None:
         found.axes[count - 1 - number] = axis
 
 
+def _start(header: Any, *, has_defaults: bool = False) -> str:
+    """As it follows a unit. astropy writes the first modified Julian day into headers that have none."""
+    starts = {key: header[key] for key in header if key.startswith(("MJDREF", "JDREF", "DATEREF"))}
+    is_stated = has_defaults or any(it not in (0, "1858-11-17") for it in starts.values())
+    return "".join(f" since {key} {start}" for key, start in starts.items() if is_stated)
+
+
+def _time_axis(header: Any, n: int, size: int) -> Axis:
+    kind, has_first = _kind(header, n).upper(), f"CRVAL{n}" in header
+    step = header.get(f"CD{n}_{n}", header.get(f"CDELT{n}", 1) * header.get(f"PC{n}_{n}", 1))
+    start = _start(header, has_defaults=kind == "TIME")
+    unit, own_unit = header.get(f"CUNIT{n}", header.get("TIMEUNIT", "s")), header.get("TIMEUNIT", "s")
+    units = unit + start
+    has_step = size > 1 and (step != 1 or f"CUNIT{n}" in header)
+    offset = header.get("TIMEOFFS", 0)
+    by = factor(own_unit, unit) if offset else 1
+    if kind.endswith(("-TAB", "-LOG")) or not (has_first or has_step) or by is None:
+        return Axis("t", time_units=units)
+    pixels = np.arange(size) + 1.0 - header.get(f"CRPIX{n}", 0)
+    times = header.get(f"CRVAL{n}", 0) + float(offset * by) + step * pixels
+    return Axis("t", times=times, time_units=units, has_own_start=not (has_first and (start or kind == "TIME")))
+
+
 def _find_time(found: Described, header: Any) -> None:
     found.time = float(time) if isinstance(time := header.get("TIME"), int | float) else None
     found.time_units = "" if found.time is None else str(header.get("TIMEUNIT", ""))
+    found.date = "" if found.time is None else _start(header)
     for n in range(1, len(found.shape) + 1):
         if _is_time(header, n):
-            step = header.get(f"CD{n}_{n}", header.get(f"CDELT{n}", 1) * header.get(f"PC{n}_{n}", 1))
-            pixels = np.arange(found.shape[-n]) + 1.0 - header.get(f"CRPIX{n}", 0)
-            starts = [f" since {key} {header[key]}" for key in header if key.startswith(("MJDREF", "JDREF", "DATEREF"))]
-            units = header.get(f"CUNIT{n}", header.get("TIMEUNIT", "s")) + "".join(starts)
-            has_start, has_step = f"CRVAL{n}" in header, len(pixels) > 1 and (step != 1 or f"CUNIT{n}" in header)
-            is_linear = not _kind(header, n).upper().endswith(("-TAB", "-LOG"))
-            times = header.get(f"CRVAL{n}", 0) + step * pixels if is_linear and (has_start or has_step) else None
-            has_own_start = times is not None and not starts and not (has_start and _kind(header, n).upper() == "TIME")
-            found.axes[-n] = Axis("t", times=times, time_units=units, has_own_start=has_own_start)
+            is_outranked = found.time is not None and found.shape[-n] == 1 and _kind(header, n).upper() != "TIME"
+            found.axes[-n] = Axis("t") if is_outranked else _time_axis(header, n, found.shape[-n])
+            if found.axes[-n].has_own_start:
+                found.date = str(header.get("DATE-OBS", ""))
+
+
+def _keep_telling_groups(cubes: list[Described]) -> None:
+    """An extension's name tells its field where BTYPE does not. Numbers in that of a file's only cube count files."""
+    fields = [cube.field for cube in cubes]
+    for cube in cubes:
+        if cube.field and fields.count(cube.field) == 1:
+            cube.group = ""
+        elif len(cubes) == 1:
+            cube.group = re.sub(r"[-+]?[\d.]+(E[-+]?\d+)?", "0", cube.group)
 
 
 def read_fits(path: Path) -> dict[str, Described]:
@@ -228,9 +259,9 @@ def read_fits(path: Path) -> dict[str, Described]:
                     found.is_unwritten = stored.is_unwritten
                 _place(found, header)
                 found.field, found.units = header.get("BTYPE", ""), header.get("BUNIT", "")
-                if not found.field and hdu.name not in ("PRIMARY", "COMPRESSED_IMAGE"):
-                    found.group = hdu.name
+                found.group = "" if hdu.name in ("PRIMARY", "COMPRESSED_IMAGE") else hdu.name
                 _find_time(found, header)
                 cubes[number] = str(header.get("EXTNAME", number)), found
+    _keep_telling_groups([found for _, found in cubes.values()])
     names = [name for name, _ in cubes.values()]
     return {name if names.count(name) == 1 else str(number): found for number, (name, found) in cubes.items()}

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import gzip
 import io
 from pathlib import Path
@@ -38,7 +37,7 @@ def _axis(header: dict[str, Any], number: int, *, has_no_steps: bool = False) ->
     size = header["sizes"][number]
     if not np.isfinite(step) and role == "t":
         times = np.array([low]) if size == 1 and np.isfinite(low) else None
-        return Axis(role, None, times, entry("units", absent=""), name)
+        return Axis(role, None, times, entry("units", absent=""), name, has_own_start=low == 0)
     if not np.isfinite(step):
         if not has_no_steps or np.isnan([low, high, in_space("space origin", np.nan)]).all():
             return Axis(role, name=name)
@@ -46,13 +45,12 @@ def _axis(header: dict[str, Any], number: int, *, has_no_steps: bool = False) ->
     start = low - at_nodes * step / 2 if np.isfinite(low) else high + at_nodes * step / 2 - size * step
     start = next(filter(np.isfinite, (start, in_space("space origin", np.nan) - step / 2)), -step / 2)
     units, centres = entry("units", absent="") or in_space("space units", ""), start + step * (np.arange(size) + 0.5)
-    return Axis(role, Extent(float(start), float(step), units), centres, units, name)
+    is_made_up = has_no_steps and role != "t"
+    return Axis(role, Extent(float(start), float(step), units), None if is_made_up else centres, units, name)
 
 
 def _find_time(found: Described, header: dict[str, Any]) -> None:
-    """It may be the fourth dimension of its space, a list such as 3D Slicer writes, or a key of its own."""
-    with contextlib.suppress(KeyError, ValueError):
-        found.time = time if np.isfinite(time := float(header["time"])) else None
+    """It may be the fourth dimension of its space, or a list such as 3D Slicer writes."""
     is_timed_space = header.get("space", "").lower().endswith(("-time", "rast", "last", "lpst"))
     start, units = [*header.get("space origin", [])[3:], np.nan][0], [*header.get("space units", [])[3:], ""][0]
     if is_timed_space and np.isfinite(start) and start:
@@ -69,7 +67,7 @@ def _find_time(found: Described, header: dict[str, Any]) -> None:
         elif axis.role == "t" and header.get(f"axis {number} index type") == "numeric":
             listed = np.array(header.get(f"axis {number} index values", "").split(), float)
             if len(listed) == size:
-                axis.times, axis.has_own_start = listed, not listed[0]
+                axis.times, axis.has_own_start = listed, True
 
 
 def _encoding(header: dict[str, Any], dtype: np.dtype[Any]) -> Encoding:
@@ -128,7 +126,9 @@ def read_nrrd(path: Path) -> dict[str, Described]:
     if others:
         raise BadVolume(f"it has an axis of kind {others.pop()}, but a dataset is one scalar field. Slice it first.")
     axes, irregularity = [_axis(header, number) for number in range(array.ndim)], ""
-    if not any(axis.extent for axis in axes if axis.role != "t"):  # It may still say where it begins.
+    if "space directions" not in header and not any(
+        axis.extent for axis in axes if axis.role != "t"
+    ):  # It may still say where it begins.
         axes = [_axis(header, number, has_no_steps=True) for number in range(array.ndim)]
     directions = enumerate(header.get("space directions", []))
     steps = {number: step[:3] for number, step in directions if step is not None and np.nan_to_num(step[:3]).any()}

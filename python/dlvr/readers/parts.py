@@ -154,22 +154,23 @@ def _paths_matching(around_numbers: Sequence[str]) -> set[str]:
     return set(filter(pattern.fullmatch, glob.glob("[0-9]*".join(map(glob.escape, around_numbers)))))
 
 
-def _is_a_part_short(whole: Described, first: Described) -> bool:
-    """Whether one more part before the first would make it begin at zero, or centre it there."""
-    for axis, size, thickness in zip(whole.axes, whole.shape, first.shape, strict=True):
-        if thickness < size and axis.extent and axis.extent.step:
-            cells = axis.extent.start / axis.extent.step - thickness
-            if min(abs(cells), abs(cells + 0.5), abs(cells + (size + thickness) / 2)) <= _TOLERANCE:
+def _is_a_part_short(whole: Described, lows: Table) -> bool:
+    """Whether one more part, with or without a spare cell, would make it begin at zero, or centre it there."""
+    for axis, size, own in zip(whole.axes, whole.shape, lows.T, strict=True):
+        if len(faces := np.unique(own)) > 1 and axis.extent and axis.extent.step:
+            added = faces[1] - faces[0] + np.arange(2)
+            cells = axis.extent.start / axis.extent.step - added
+            if np.abs([cells, cells + 0.5, cells + (size + added) / 2]).min() <= _TOLERANCE:
                 return True
     return False
 
 
-def _require_every_rank(parts: Sequence[Volume], whole: Described, all_paths: set[str]) -> None:
+def _require_every_rank(parts: Sequence[Volume], whole: Described, lows: Table, all_paths: set[str]) -> None:
     """An absent outer layer leaves no gap in space, but mostly one in the files' numbers, or its files lie beside."""
     cure = "Give them all, or to load just these, --sparse or sparse=True."
     ranks = sorted({int(found[-1]) for part in parts if (found := _RANK.findall(part.path))})
     step = min(np.diff(ranks), default=1)  # It may be that only every fourth rank writes.
-    least = 0 if ranks[:1] == [step] and _is_a_part_short(whole, parts[0].source) else step  # Some count from 1.
+    least = 0 if ranks[:1] == [step] and _is_a_part_short(whole, lows) else step  # Some count from 1.
     if len(ranks) == len(parts) and (absent := {*range(ranks[0] % step or least, ranks[-1], step)}.difference(ranks)):
         raise BadVolume(
             f"the parts beside {parts[0].name} are numbered up to {ranks[-1]}, but lack {min(absent)}. {cure}"
@@ -219,7 +220,7 @@ def _joined(parts: Sequence[Volume], layout: Layout, all_paths: set[str]) -> Des
         whole.whole_shape = [sides[2 - kept.index(n)] if n in kept else size for n, size in enumerate(whole.shape)]
     is_told = first.whole_shape or math.prod(_stated_sides(parts) or [0]) >= math.prod(whole.shape[n] for n in kept)
     if layout.ranks is None and not parts[0].sparse and not is_told:
-        _require_every_rank(parts, whole, all_paths)
+        _require_every_rank(parts, whole, lows, all_paths)
     return whole
 
 

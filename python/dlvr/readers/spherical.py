@@ -168,6 +168,7 @@ def resampled(
     whole = [slice(0, size) for size in source.shape[leading:]]
     return replace(
         source,
+        former_descents=(),
         array=LazyArray((*source.shape[:leading], *cubes.shape), source.array.dtype, read),
         axes=[*source.axes[:leading], *cubes.axes],
         is_unwritten=lambda key, is_data: source.is_unwritten((*key[:leading], *whole), is_data),
