@@ -415,3 +415,10 @@ def test_extensions_name_fields_where_btype_does_not(tmp_path):
     for volumes in cubes("SCI", "ERR", BTYPE="Intensity"), [*cubes("DENSITY"), *cubes("PRESSURE")]:
         with pytest.raises(BadVolume, match="one field"):
             dataset_of(*volumes)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they have the bytes of two timesteps")
+def test_fields_in_unnamed_extensions_are_told_apart(tmp_path):
+    fits.HDUList([fits.PrimaryHDU(), fits.ImageHDU(RAMP), fits.ImageHDU(1000 * RAMP)]).writeto(tmp_path / "a.fits")
+    with pytest.raises(BadVolume, match="one field"):
+        dataset_of(*(open_volume(tmp_path / "a.fits", name) for name in "12"))

@@ -78,7 +78,7 @@ def _headers(variable: Variable) -> Iterator[Mapping[str, Any]]:
 def time_units_around(variable: Variable) -> str:
     """Those of any time in its file that names none itself."""
     places = itertools.chain([variable.attributes], variable.group_attributes, _headers(variable))
-    stated = (np.ravel(place.get(name)) for place in places for name in ("time_units", "time_unit"))
+    stated = (np.ravel(place.get(name, [])) for place in places for name in ("time_units", "time_unit"))
     return next((text_of(it[0]) for it in stated if it.size == 1 and isinstance(it[0], str | bytes)), "")
 
 
