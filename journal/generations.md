@@ -69,6 +69,7 @@ saved block that it had. Otherwise the catalog has gone back. On its disk a gate
 | a loss is known, and too few holders have told of deletions | any call that names an older dataset, and the list of datasets | `Context::known_dataset`, through which every call finds its datasets |
 | the gateway remembers a closed dataset as deleted | the same, for that dataset | the same |
 | a dataset is closed, and may lack timesteps | "all timesteps", and after a loss "the first that is ready" | `Context::require_ready_known` |
+| a dataset is closed, and a holder is neither heard nor written off | its deletion | `Recovery::require_known_edits` |
 | a dataset is closed | new blocks and edits | the transaction that would record them |
 
 A cold start with no sign of a loss refuses no frame and no read.
@@ -108,9 +109,6 @@ Likewise a deletion stays `unsettled` while half of the holders are down, since 
 
 ## Not built yet
 
-- A back-up from before an accepted loss brings back the content that was given up, in place of the one saved since. A recovery does not question what is on record.
-- A deletion that is confirmed during a recovery is undone by an older upload whose generation only absent holders know.
-- A description that was guessed, once all other holders were written off, keeps its stand-in name when they return.
 - Old images of the members *and* of a gateway: until the first holder has answered, in some 0.1 s, that gateway answers from summaries of a dataset that was deleted.
 - Quorums for deletions go by the restored list of holders and of their hours, which may have changed since.
 - Two clusters with one authority are not told apart.

@@ -10,5 +10,5 @@
 
 **Cost.** After an election, a gateway makes three more reads.
 
-**Test.** `test_outvoted_members.py`. Its elections are a race, so not every run reaches the faulty state. One run without the fix passed.
+**Test.** `test_outvoted_members.py`. Its elections are a race, so not every run reaches the faulty state. One run without the fix passed. So a second test there takes the members' marks away, and leaves only the term.
 It also showed that a gateway which first heard the outvoted member, and then the others, served nobody for good: it restarted itself only if it had begun. Now it does so before that too.

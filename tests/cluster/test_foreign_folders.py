@@ -8,6 +8,7 @@ import pytest
 
 from harness import StartCluster, wait_for
 from test_generations import await_memory
+from test_recovery_quorums import expect, open_case
 from uploads import Noise, status_of
 
 
@@ -38,3 +39,17 @@ def test_folders_of_another_cluster_change_nothing(start_cluster: StartCluster, 
     assert len(status_of(cluster)["holders"]) == 4 and cluster.revoked() == []
     assert list(holder.dir.glob("*.blocks")), "its files are left alone"
     Noise(cluster, side=1).put_all()
+
+
+@open_case("it looks like the cluster's own folder after the loss of the catalog and of the gateways' disks")
+def test_a_cluster_that_was_never_used_refuses_a_folder_that_names_no_authority(start_cluster: StartCluster) -> None:
+    trial, cluster = start_cluster(holders=3), start_cluster(holders=3)
+    Noise(trial, side=1, name="theirs").put_all()
+    trial.down()
+    (trial.node("h2").dir / "cluster").unlink()
+    holder = cluster.node("h2")
+    holder.wipe()
+    shutil.copytree(trial.node("h2").dir, holder.dir, dirs_exist_ok=True)
+    holder.restart()
+    wait_for(lambda: not holder.running or cluster.call("GET", "/v1/datasets/theirs").status == 200, "a verdict")
+    expect(holder.running, False)

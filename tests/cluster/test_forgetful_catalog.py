@@ -434,10 +434,8 @@ def test_a_block_comes_back_beside_what_a_refused_upload_left(start_cluster: Sta
 def test_what_a_refused_upload_left_does_not_replace_a_forgotten_block(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     refused, saved = forget_a_block_beside_a_refused_upload(cluster)
-    assert refused.put(0) == 503
-    assert "Run `dlvr recover`" in status_of(cluster)["recovering_remark"]
-    assert "different contents" in cluster.run("recover", check=False).stdout
-    saved.put_all().assert_reads_back()
+    assert refused.put(0) == 409
+    saved.assert_reads_back()
 
 
 def test_a_busy_holder_holds_up_no_upload_after_a_restore(start_cluster: StartCluster) -> None:

@@ -2,14 +2,17 @@
 
 from __future__ import annotations
 
+import re
 import time
 from pathlib import Path
 
 from harness import Cluster, StartCluster, wait_for
 from test_certificates import openssl
 from test_forgetful_catalog import only_these_run, restore
+from test_recovery import await_recovery, write_off
+from test_recovery_quorums import expect, open_case
 from test_unheard_holders import NO_REPAIR
-from uploads import Noise
+from uploads import Noise, is_saved
 
 LIFETIME_S = 60
 
@@ -65,3 +68,36 @@ def test_deletions_and_revocations_outlast_the_certificate_that_signed_them(
     cluster.run("recover", check=False)
     assert noise.get(0).status == 404
     wait_for(lambda: cluster.revoked() == ["stranger"], "the revocation")
+
+
+@open_case("a holder's old image looks like one that never had the block")
+def test_a_holder_with_an_old_disk_counts_towards_a_loss(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=5)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.holders[2].snapshot()
+    only_these_run(cluster, cluster.holders[:3])
+    saved.put_all()
+    cluster.holders[2].roll_back()
+    restore(cluster, cluster.holders[2:])
+    write_off(cluster, cluster.holders[:2])
+    expect(is_saved(other.put(0)), False)
+
+
+@open_case("a revoked gateway's signature looks like one that a thief of its key has made")
+def test_a_deletion_outlasts_the_revocation_of_the_gateway_that_signed_it(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=3, gateways=2)
+    noise, (successor, signer) = Noise(cluster, side=1).put_all(), cluster.gateways
+    cluster.back_up(cluster.dir / "old.db")
+    successor.kill()
+    only_these_run(cluster, cluster.holders[:2])  # Too few to be believed without a signature.
+    wait_for(lambda: cluster.call("DELETE", "/v1/datasets/noise", gateway=1).status in (200, 404), "the deletion")
+    signer.kill()
+    cluster.restore(cluster.dir / "old.db")
+    settings = re.sub(r"(?m)^revoked = .*$", "", successor.config_file.read_text())
+    successor.config_file.write_text(f'revoked = ["{signer.id}"]\n{settings}')
+    for node in *cluster.catalog, *cluster.holders, successor:
+        node.restart()
+    cluster.wait_until_serving()
+    await_recovery(cluster)
+    expect(noise.get(0).status, 404)

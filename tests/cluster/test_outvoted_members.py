@@ -4,9 +4,10 @@ from __future__ import annotations
 
 from pathlib import Path
 
-from harness import StartCluster, etcdctl, http_call, pause_together, wait_for
+from catalog_records import RECOVERING, has_started
+from harness import Node, StartCluster, etcdctl, http_call, pause_together, wait_for
 from test_cold_starts import assert_comes_back, put_back, resume_helpers, start_with_a_stalled_helper
-from test_forgetful_catalog import only_these_run
+from test_forgetful_catalog import only_these_run, take_images
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise, in_parallel, is_saved
 
@@ -54,4 +55,29 @@ def test_a_member_whose_term_old_images_repeat_hides_no_loss(start_cluster: Star
     outvoted.kill()
     resume_helpers(old)
     cluster.wait_until_serving()
+    assert_comes_back(cluster, saved, other)
+
+
+def has_marked(member: Node) -> bool:
+    return has_started(member) and not (member.dir / "etcd/unsure").exists()
+
+
+def test_a_gateway_marks_a_cold_start_that_no_member_has_marked(start_cluster: StartCluster) -> None:
+    """The state to which the elections above lead only by chance: Raft's term alone tells of the cold start."""
+    cluster = start_cluster(*NO_REPAIR)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    take_images(cluster)
+    only_these_run(cluster, cluster.holders[:3])
+    saved.put_all()
+    cluster.gateways[0].wipe()
+    only_these_run(cluster, cluster.holders[3:])
+    put_back(cluster.catalog)
+    for member in cluster.catalog:
+        member.restart()
+    wait_for(lambda: all(map(has_marked, cluster.catalog)), "the members' marks")
+    for marks in RECOVERING, "dlvr/1/stored/marked/", "dlvr/1/stored/era/":
+        wait_for(lambda marks=marks: etcdctl(cluster.catalog[0], "del", "--prefix", marks).returncode == 0, "a quorum")
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+    assert not is_saved(other.put(0))
     assert_comes_back(cluster, saved, other)

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import pytest
+
 from catalog_records import lose_catalog
 from harness import StartCluster
 from test_forgetful_catalog import SERIES, append, append_and_save, only_these_run, ready_times, restore
 from test_recovery import await_recovery, datasets_of, write_off
-from test_recovery_quorums import expect, open_case
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise
 
@@ -71,23 +72,49 @@ def test_times_with_no_block_give_way_to_a_saved_timestep(start_cluster: StartCl
     assert ready_times(cluster) == [3]
 
 
-@open_case("a recovery does not question the blocks that a back-up has on record")
-def test_a_restore_brings_back_no_block_whose_loss_was_accepted(start_cluster: StartCluster) -> None:
+def test_an_unconfirmed_copy_does_not_outweigh_a_saved_timestep(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    assert append(cluster, 1).status == 200
+    append_and_save(cluster, 2)
+    restore(cluster, cluster.holders[3:])
+    for holder in cluster.holders[:3]:  # As an upload leaves them that is cut short.
+        (receipts,) = holder.dir.glob("*.receipts")
+        receipts.unlink()
+    write_off(cluster, cluster.holders[:3], "--accept-loss")
+    append_and_save(cluster, 3)
+    cluster.gateways[0].kill()
+    only_these_run(cluster, cluster.holders)
+    lose_catalog(cluster)
+    cluster.run("recover", check=False)
+    assert ready_times(cluster) == [3]
+
+
+@pytest.mark.parametrize("homes_return", ["before the restore", "with the restore", "never"])
+def test_a_restore_brings_back_no_block_whose_loss_was_accepted(start_cluster: StartCluster, homes_return: str) -> None:
     cluster = start_cluster(*NO_REPAIR)
     given_up, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     homes = given_up.put_all().holders(0)
+    others = [holder for holder in cluster.holders if holder not in homes]
     cluster.back_up(cluster.dir / "old.db")
-    only_these_run(cluster, [holder for holder in cluster.holders if holder not in homes])
+    only_these_run(cluster, others)
     lose_catalog(cluster)
     write_off(cluster, homes, "--accept-loss")
     saved.put_all()
-    restore(cluster, cluster.holders)
-    cluster.run("recover", check=False)
-    expect(saved.get(0).body == given_up.cut(0), False)
+    if homes_return == "before the restore":
+        only_these_run(cluster, cluster.holders)
+        cluster.run("recover")
+    restore(cluster, others if homes_return == "never" else cluster.holders)
+    if homes_return == "never":
+        write_off(cluster, homes, "--accept-loss")
+    await_recovery(cluster)
+    saved.assert_reads_back()
+    assert saved.draws_whole()
 
 
-@open_case("a deletion covers no generation that its catalog has yet to hear of")
-def test_a_deletion_in_a_recovery_covers_an_older_upload(start_cluster: StartCluster) -> None:
+def test_a_deletion_in_a_recovery_waits_for_the_holders_of_an_older_upload(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=7)
     noise = Noise(cluster, side=1)
     cluster.back_up(cluster.dir / "old.db")
@@ -97,7 +124,30 @@ def test_a_deletion_in_a_recovery_covers_an_older_upload(start_cluster: StartClu
     noise.put_all()
     restore(cluster, cluster.holders[:4])
     cluster.run("recover", check=False)
-    deletion = cluster.call("DELETE", "/v1/datasets/noise").status
+    assert cluster.call("DELETE", "/v1/datasets/noise").json().get("reason") == "recovering"
     only_these_run(cluster, cluster.holders)
-    cluster.run("recover", check=False)
-    expect(deletion == noise.get(0).status == 200, False)
+    await_recovery(cluster)
+    noise.assert_reads_back()
+    cluster.run("dataset delete", "noise")
+    restore(cluster, cluster.holders)
+    await_recovery(cluster)
+    assert noise.get(0).status == 404
+
+
+def test_a_guessed_description_yields_to_the_true_one(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=3)
+    noise, (first, *others) = Noise(cluster, side=1).put_all(), cluster.holders
+    for node in cluster.gateways + cluster.holders:
+        node.kill()
+    (note,) = first.dir.glob("*.dataset")
+    note.unlink()
+    first.restart()
+    lose_catalog(cluster)
+    write_off(cluster, others, "--accept-loss")
+    (guessed,) = datasets_of(cluster)
+    assert guessed.startswith("recovered-")
+    only_these_run(cluster, cluster.holders)
+    cluster.run("recover")
+    assert datasets_of(cluster).keys() == {"noise"}
+    noise.assert_reads_back()
+    assert noise.draws_whole()

@@ -31,6 +31,11 @@ Fault deleted() { return {FaultKind::not_found, "no_such_dataset", "dataset: it 
 
 size_t bytes_of(const Geometry& geometry) { return geometry.block_count() * (sizeof(Summary) + sizeof(Fingerprint)); }
 
+// A recovery can take a dataset off the record and put it back otherwise, between two editions that a gateway sees.
+bool are_of(const TimestepFacts& facts, const BlockTable& block_table) {
+  return facts.content == block_table.content() && facts.geometry == block_table.geometry();
+}
+
 }  // namespace
 
 size_t FactsCache::Entry::bytes() const { return bytes_of(facts->geometry) + facts->ranker.kept_bytes(); }
@@ -53,7 +58,7 @@ FactsCache::FactsCache(asio::io_context& loop, asio::thread_pool& workers, Catal
 
 Async<FactsCache::Facts> FactsCache::get(BlockTable block_table) {
   const TimestepKey key = block_table.key();
-  if (!entries_.contains(key)) co_await load(std::move(block_table));
+  if (!entries_.contains(key) || !are_of(*entries_.at(key).facts, block_table)) co_await load(std::move(block_table));
   Entry& entry = entries_.at(key);
   asked_last_ = key;
   if (std::exchange(entry.used, Clock::now()) == Time()) chores_changed_.notify_all();
@@ -76,6 +81,8 @@ Async<FactsCache::Facts> FactsCache::load(BlockTable block_table) {
     entries_[key].facts = std::move(facts);
     chores_changed_.notify_all();
   };
+  if (entries_.contains(key) && !are_of(*entries_.at(key).facts, block_table))
+    destroy_on(workers_, entries_.extract(key));
   while (!entries_.contains(key)) co_await reading_.run_or_join(key, fetch);
   co_return entries_.at(key).facts;
 }

@@ -130,6 +130,13 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
   if (!dataset) throw context.denial(no_such_dataset(name));
 }
 
+void plan_forgetting(const DatasetEntry& dataset, Txn& txn) {
+  txn.deletes.push_back({keys::kDatasets + dataset.description.name});
+  for (const std::string& table : {keys::kReplicas, keys::kSummaries, keys::kLayouts, keys::kReady, keys::kKept}) {
+    txn.deletes.push_back(KeyRange::under(keys::of(table, dataset.id)));
+  }
+}
+
 std::optional<record::Revocation> plan_deletion(const Directory& directory, const record::Deletion& deletion,
                                                 Txn& txn) {
   const DatasetId id = deletion.dataset();
@@ -139,10 +146,7 @@ std::optional<record::Revocation> plan_deletion(const Directory& directory, cons
   if (is_known || (dataset && !stamp.covers(dataset->stamp))) return std::nullopt;
   txn.puts.push_back({keys::of(keys::kDeleted, id), deletion.SerializeAsString()});
   if (!dataset) return std::nullopt;
-  txn.deletes.push_back({keys::kDatasets + dataset->description.name});
-  for (const std::string& table : {keys::kReplicas, keys::kSummaries, keys::kLayouts, keys::kReady, keys::kKept}) {
-    txn.deletes.push_back(KeyRange::under(keys::of(table, id)));
-  }
+  plan_forgetting(*dataset, txn);
   record::Revocation revocation;
   revocation.set_dataset(id);
   *revocation.mutable_stamp() = deletion.stamp();

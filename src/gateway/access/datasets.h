@@ -16,5 +16,7 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
 // Adds nothing if the catalog has it already, or has the dataset with a stamp that it does not cover. Gives a
 // revocation if it takes the dataset off the record. Repair's director then has the holders drop the blocks.
 std::optional<record::Revocation> plan_deletion(const Directory& directory, const record::Deletion& deletion, Txn& txn);
+// Removes all its records. That alone drops no copy.
+void plan_forgetting(const DatasetEntry& dataset, Txn& txn);
 
 }  // namespace dlvr

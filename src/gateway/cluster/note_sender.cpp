@@ -9,6 +9,7 @@
 #include "common/net/time_slice.h"
 #include "common/node/authority_checksum.h"
 #include "gateway/cluster/newcomers.h"
+#include "gateway/cluster/stand_in_name.h"
 
 namespace dlvr {
 namespace {
@@ -149,7 +150,9 @@ bool NoteSender::needs(const Noted& noted, const DatasetEntry& dataset) {
       has_other_times(has, dataset))
     return false;
   const bool is_renamed = has.name_checksum != 0 && has.name_checksum != checksum_of(dataset.description.name);
-  return growth_of(dataset).is_ahead_of(has.growth) || is_renamed;
+  const bool knows_better = is_renamed && is_guessed(dataset) && !is_guessed(dataset.id, has.name_checksum) &&
+                            has.growth.timesteps == dataset.description.timesteps;
+  return !knows_better && (growth_of(dataset).is_ahead_of(has.growth) || is_renamed);
 }
 
 Async<bool> NoteSender::describe(HolderId holder, DatasetId dataset) {

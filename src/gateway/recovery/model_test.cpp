@@ -216,11 +216,12 @@ class History {
 
   void remove() {
     if (catalog_.datasets.empty() || (directory_.is_lost && !verdict().knows_deletions)) return;
+    if (directory_.recovering && !verdict().knows_edits) return;
     const DatasetId id = one_of(catalog_.datasets).first;
     record_deletion(id, catalog_.datasets.at(id).stamp.for_deletion_in(directory_.generation));
     deleted_at_[id] = step_;
     std::erase_if(confirmed_, [id](const auto& entry) { return entry.first.first == id; });
-    if (are_enough_up() && !directory_.recovering && directory_.write_offs.holders().empty()) deleted_.insert(id);
+    if (are_enough_up() && directory_.write_offs.holders().empty()) deleted_.insert(id);
   }
 
   void record_deletion(DatasetId id, DatasetStamp stamp) {

@@ -7,6 +7,8 @@
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/protocol/convert.h"
+#include "gateway/cluster/stand_in_name.h"
+#include "gateway/recovery/given_up.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_deletions.h"
 
@@ -14,12 +16,6 @@ namespace dlvr {
 namespace {
 
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
-constexpr size_t kKeptNameLength = 100;  // Leaves room for a suffix.
-constexpr std::string_view kUnknownName = "recovered";
-
-std::string stand_in_name(std::string_view name, DatasetId id) {
-  return fmt::format("{:.{}}-{:016x}", name, kKeptNameLength, id);
-}
 
 // Only a recovery can have put a dataset's random id in its name.
 std::optional<std::string> name_yielded_by(const DatasetEntry& dataset) {
@@ -70,21 +66,58 @@ std::optional<uint32_t> first_other_time(const Dataset& a, const Dataset& b) {
   return in_a - a.times.begin();
 }
 
-// Those whose holders have blocks of later timesteps come first, and then the longer ones. A refused append can leave
-// a long note with no block behind it.
-std::vector<HolderSurvey::Version> versions_by_weight(const HolderSurvey::OfDataset& found) {
-  std::map<HolderId, uint32_t> filled;
-  for (const auto& [timestep, holders] : found.timesteps) {
-    for (const HolderId holder : holders) filled[holder] = timestep + 1;
+Async<bool> may_have_receipts(Roster& roster, HolderId holder, TimestepKey timestep) {
+  try {
+    const std::set<BlockKey> receipts = co_await read_receipts(roster, holder, timestep);
+    co_return !receipts.empty();
+  } catch (const Fault&) {
+    co_return true;
   }
+}
+
+// Up to which timestep some holders have blocks.
+struct Reach {
+  uint32_t with_receipts = 0, with_copies = 0;
+  auto operator<=>(const Reach&) const = default;
+};
+
+Async<Reach> reach_of(Roster& roster, DatasetId id, const HolderSurvey::OfDataset& found,
+                      const std::vector<HolderId>& holders) {
+  const std::set<HolderId> asked(holders.begin(), holders.end());
+  Reach reach;
+  for (const auto& [timestep, with_copies] : std::views::reverse(found.timesteps)) {
+    const TimestepKey key{id, timestep};
+    for (const HolderId holder : with_copies) {
+      if (!asked.contains(holder)) continue;
+      reach.with_copies = std::max(reach.with_copies, timestep + 1);
+      const bool may_be_saved = co_await may_have_receipts(roster, holder, key);
+      if (!may_be_saved) continue;
+      reach.with_receipts = timestep + 1;
+      co_return reach;
+    }
+  }
+  co_return reach;
+}
+
+// The longer ones come first, unless their times may part: a refused append can leave a long note with no saved block
+// behind it. Then those come first whose holders reach further.
+Async<std::vector<HolderSurvey::Version>> versions_by_weight(Roster& roster, DatasetId id,
+                                                             const HolderSurvey::OfDataset& found) {
   std::vector<HolderSurvey::Version> versions;
-  std::map<HolderSurvey::Version, uint32_t> weights;
+  std::set<uint64_t> times;
   for (const auto& [version, holders] : std::views::reverse(found.described)) {
+    if (version.is_guessed && found.is_truly_described(version.growth.timesteps)) continue;
     versions.push_back(version);
-    for (const HolderId holder : holders) weights[version] = std::max(weights[version], filled[holder]);
+    times.insert(version.times_digest);
+  }
+  if (times.size() < 2) co_return versions;
+  std::map<HolderSurvey::Version, Reach> weights;
+  for (const HolderSurvey::Version& version : versions) {
+    const Reach reach = co_await reach_of(roster, id, found, found.described.at(version));
+    weights[version] = reach;
   }
   std::ranges::stable_sort(versions, std::greater(), [&](const auto& version) { return weights.at(version); });
-  return versions;
+  co_return versions;
 }
 
 // The longest note that continues the record, or else the record, which may be null. A restored catalog may have given
@@ -92,7 +125,7 @@ std::vector<HolderSurvey::Version> versions_by_weight(const HolderSurvey::OfData
 Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurvey::OfDataset& found,
                                      RecoveryReport& report) {
   DatasetPtr newest = context.catalog.directory().find(id);
-  const std::vector<HolderSurvey::Version> versions = versions_by_weight(found);
+  const std::vector<HolderSurvey::Version> versions = co_await versions_by_weight(context.roster, id, found);
   for (const HolderSurvey::Version& version : versions) {
     const std::vector<HolderId>& holders = found.described.at(version);
     if (newest && !version.growth.prevails_over(growth_of(*newest)) &&
@@ -231,6 +264,7 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
   const auto deleted_before = std::ssize(report.deleted);
   co_await recover_deletions(context, revocations, permit, survey, report);
   const std::optional freed = std::set(report.deleted.begin() + deleted_before, report.deleted.end());
+  co_await forget_outdated_datasets(context.catalog, permit, survey);
   const std::vector<wire::DatasetNote> notes = co_await missing_notes(context, survey, report);
   for (const wire::DatasetNote& note : notes) {
     // Of two that claim a name, the one that more holders know as deleted yields it.

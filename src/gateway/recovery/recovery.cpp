@@ -6,6 +6,7 @@
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/base/secret.h"
+#include "gateway/recovery/given_up.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
@@ -144,14 +145,14 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
   }
   const std::function plan = [&](const Directory& now, Txn& txn) {
     const DatasetPtr latest = now.find(dataset->id);
-    if (!latest || latest->stamp.edits.contains(now.generation)) return;
+    if (!latest || latest->stamp == stamp_for_upload(*latest, now)) return;
     if (now.is_lost && is_closed(now, *latest)) throw closed_meanwhile();
     DatasetEntry stamped = *latest;
-    stamp(stamped, now);
+    stamped.stamp = stamp_for_upload(*latest, now);
     txn.puts.push_back({keys::kDatasets + stamped.description.name, stamped.encode()});
     context_.room.claim(txn.puts.back().value.size());
   };
-  if (!dataset->stamp.edits.contains(directory.generation)) co_await context_.catalog.edit(plan);
+  if (dataset->stamp != stamp_for_upload(*dataset, directory)) co_await context_.catalog.edit(plan);
 }
 
 Async<> Recovery::require_known_names() {
@@ -159,6 +160,19 @@ Async<> Recovery::require_known_names() {
   co_await inspector_.await_idle();
   co_await await_listing(deadline);
   if (!verdict().knows_names) throw still_recovering("a forgotten dataset may have that name", remark());
+}
+
+Async<> Recovery::require_known_edits(std::string name) {
+  const Directory& directory = context_.catalog.directory();
+  const auto are_known = [&] {
+    const auto found = directory.datasets.find(name);
+    return found == directory.datasets.end() || !is_closed(directory, *found->second) || verdict().knows_edits;
+  };
+  co_await inspector_.await_idle();
+  for (const Time deadline = Clock::now() + kReadPatience; !are_known(); co_await sleep_for(kTurn)) {
+    if (Clock::now() >= deadline || !is_listing())
+      throw still_recovering("an upload that it has forgotten could undo this deletion", remark());
+  }
 }
 
 bool Recovery::are_holders_joining() const { return Clock::now() < holders_changed_ + kJoinsEndAfter; }

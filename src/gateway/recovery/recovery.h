@@ -38,6 +38,8 @@ class Recovery {
   // one. Catch up with the catalog first.
   Async<> require_open(DatasetPtr dataset, bool is_repeat = false);
   Async<> require_known_names();
+  // The same before a deletion, which covers only the edits that the catalog has heard of.
+  Async<> require_known_edits(std::string name);
 
  private:
   RecoveryVerdict verdict() const;

@@ -3,6 +3,7 @@
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
+#include "gateway/cluster/stand_in_name.h"
 
 namespace dlvr {
 namespace {
@@ -16,6 +17,12 @@ DatasetStamp HolderSurvey::OfDataset::merged_stamp() const {
   DatasetStamp merged;
   for (const auto& [version, holders] : described) merged.merge(version.growth.stamp);
   return merged;
+}
+
+bool HolderSurvey::OfDataset::is_truly_described(uint32_t timestep_count) const {
+  return std::ranges::any_of(described, [&](const auto& note) {
+    return !note.first.is_guessed && note.first.growth.timesteps >= timestep_count;
+  });
 }
 
 Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
@@ -32,7 +39,9 @@ Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   const NotedDatasets notes = NotedDatasets::of(noted.message);
   for (const auto& [dataset, stamp] : notes.deleted) survey.datasets[dataset].deleted[holder] = stamp;
   for (const auto& [dataset, note] : notes.described)
-    survey.datasets[dataset].described[{note.growth, note.times_digest}].push_back(holder);
+    survey.datasets[dataset]
+        .described[{note.growth, note.times_digest, is_guessed(dataset, note.name_checksum)}]
+        .push_back(holder);
   if (notes.has_gaps || !notes.unreadable.empty()) survey.with_gaps.insert(holder);
   if (notes.is_refilling) survey.refilling.insert(holder);
   for (const DatasetId dataset : notes.unreadable) survey.unreadable_notes.emplace(holder, dataset);

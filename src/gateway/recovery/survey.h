@@ -15,13 +15,16 @@ struct HolderSurvey {
   struct Version {
     Growth growth;
     uint64_t times_digest = 0;
+    bool is_guessed = false;
     // Any order will do.
-    auto key() const { return std::tie(growth.timesteps, growth.stamp.edits, growth.fills, times_digest); }
+    auto key() const { return std::tie(growth.timesteps, growth.stamp.edits, growth.fills, times_digest, is_guessed); }
     bool operator<(const Version& other) const { return key() < other.key(); }
   };
 
   struct OfDataset {
     DatasetStamp merged_stamp() const;  // Of all descriptions.
+    // Whether one that is no guess has at least so many timesteps.
+    bool is_truly_described(uint32_t timestep_count) const;
 
     std::map<Version, std::vector<HolderId>> described;   // The holders whose notes say so.
     std::map<HolderId, DatasetStamp> deleted;             // With the stamp that each one's note covers.
