@@ -5,11 +5,11 @@ from __future__ import annotations
 import pytest
 
 from catalog_records import lose_catalog
-from harness import StartCluster
-from test_forgetful_catalog import SERIES, append, append_and_save, only_these_run, ready_times, restore
+from harness import StartCluster, wait_for
+from test_forgetful_catalog import SERIES, append, append_and_save, held_up, only_these_run, ready_times, restore
 from test_recovery import await_recovery, datasets_of, write_off
 from test_unheard_holders import NO_REPAIR
-from uploads import Noise
+from uploads import Noise, status_of
 
 
 def test_a_write_off_that_needs_accepting_lets_no_unconfirmed_copy_in(start_cluster: StartCluster) -> None:
@@ -151,3 +151,23 @@ def test_a_guessed_description_yields_to_the_true_one(start_cluster: StartCluste
     assert datasets_of(cluster).keys() == {"noise"}
     noise.assert_reads_back()
     assert noise.draws_whole()
+
+
+def test_a_deletion_does_not_wait_until_a_recovery_has_read_the_blocks(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=3)
+    unwanted, kept = Noise(cluster, side=1, name="unwanted"), Noise(cluster, side=1, name="kept")
+    cluster.back_up(cluster.dir / "old.db")
+    kept.put_all()
+    receipts = [path for holder in cluster.holders for path in holder.dir.glob("*.receipts")]
+    unwanted.put_all()
+    cluster.gateways[0].kill()
+    cluster.restore(cluster.dir / "old.db")
+    for member in cluster.catalog:
+        member.restart()
+    with held_up(receipts):
+        cluster.gateways[0].restart()
+        wait_for(lambda: cluster.call("GET", "/v1/datasets/unwanted").status == 200, "the datasets")
+        assert cluster.call("DELETE", "/v1/datasets/unwanted").status == 200
+        assert status_of(cluster)["recovering"]
+    await_recovery(cluster)
+    assert datasets_of(cluster).keys() == {"kept"}

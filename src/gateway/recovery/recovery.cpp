@@ -19,7 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kJoinsEndAfter = 4s;  // For holders that a catalog has forgotten: see holder/store/joiner.h.
-constexpr Duration kTurn = 50ms, kRetryPause = 5s, kFillingPatience = 3s;
+constexpr Duration kTurn = 50ms, kAskAgain = 250ms, kRetryPause = 5s, kFillingPatience = 3s;
 constexpr Duration kReadPatience = 10s, kWritePatience = 15s;  // Loaders wait 30 s for a gateway's answer.
 
 Fault still_recovering(std::string_view consequence, std::string_view remark) {
@@ -40,6 +40,22 @@ void carry_over(record::WriteOffs& write_offs, const Context& context) {
   }
   for (auto& [id, write_off] : *write_offs.mutable_holders())
     write_off.set_generation(context.catalog.directory().generation);
+}
+
+// Asks the holders whether the record of this dataset lacks an edit. False if one that is awaited does not answer.
+Async<bool> has_all_edits(Context& context, DatasetId id) {
+  const Permit permit = Permit::of_cluster();
+  co_await record_forgotten_holders(context, permit);
+  RecoveryReport report;
+  HolderSurvey survey = co_await survey_holders(context, report);
+  const Directory& directory = context.catalog.directory();
+  const DatasetPtr dataset = directory.find(id);
+  if (!dataset || !directory.recovering || directory.generation != survey.generation) co_return false;
+  record::Recovering state = *directory.recovering;
+  state.mutable_put_off()->Add(survey.answered.begin(), survey.answered.end());
+  state.mutable_with_gaps()->Add(survey.with_gaps.begin(), survey.with_gaps.end());
+  state.mutable_refilling()->Add(survey.refilling.begin(), survey.refilling.end());
+  co_return verdict_on(context, state).knows_edits && dataset->stamp.covers(survey.datasets[id].merged_stamp());
 }
 
 }  // namespace
@@ -169,9 +185,13 @@ Async<> Recovery::require_known_edits(std::string name) {
     return found == directory.datasets.end() || !is_closed(directory, *found->second) || verdict().knows_edits;
   };
   co_await inspector_.await_idle();
-  for (const Time deadline = Clock::now() + kReadPatience; !are_known(); co_await sleep_for(kTurn)) {
+  for (const Time deadline = Clock::now() + kReadPatience; !are_known(); co_await sleep_for(kAskAgain)) {
     if (Clock::now() >= deadline || !is_listing())
       throw still_recovering("an upload that it has forgotten could undo this deletion", remark());
+    if (are_holders_joining()) continue;
+    // A pass counts holders as heard only once it has read their blocks, which can take hours.
+    const bool has_all = co_await has_all_edits(context_, directory.datasets.at(name)->id);
+    if (has_all) co_return;
   }
 }
 
