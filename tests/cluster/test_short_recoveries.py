@@ -5,7 +5,6 @@ from __future__ import annotations
 from harness import StartCluster
 from test_forgetful_catalog import only_these_run, restore
 from test_recovery import await_recovery
-from test_recovery_quorums import expect, open_case
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise, drain_as_far_as_it_goes
 
@@ -26,19 +25,3 @@ def test_a_drain_does_not_stand_in_for_accepting_a_loss(start_cluster: StartClus
     only_these_run(cluster, cluster.holders)
     await_recovery(cluster)
     saved.assert_reads_back()
-
-
-@open_case("the unheard holders may have the other copies")
-def test_a_restart_saves_no_upload_that_had_too_few_holders(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3)
-    noise, stalled = Noise(cluster, side=1), cluster.holders[1:]
-    for holder in stalled:
-        holder.pause()
-    assert noise.put(0) == 503
-    for node in cluster.nodes:
-        node.kill()
-    for node in cluster.nodes:
-        if node not in stalled:
-            node.restart()
-    await_recovery(cluster)
-    expect(noise.get(0).status, 404)

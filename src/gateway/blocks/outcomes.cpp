@@ -49,4 +49,15 @@ Async<> mark_superseded(Context& context, TimestepKey timestep, std::vector<Bloc
   co_await tell<wire::CopiesSetAside>(context, by_holder);
 }
 
+Async<> mark_withdrawn(Context& context, std::map<HolderId, std::vector<BlockKey>> copies) {
+  std::map<HolderId, wire::SetAside> by_holder;
+  for (const auto& [holder, keys] : copies) {
+    for (const BlockKey& key : keys) {
+      if (standing_of(context.catalog.replica().find(key.of), holder, key) == CopyStanding::unsaved)
+        add_key(*by_holder[holder].mutable_withdrawn(), key);
+    }
+  }
+  co_await tell<wire::CopiesSetAside>(context, by_holder);
+}
+
 }  // namespace dlvr

@@ -2,6 +2,7 @@
 // that fails to answer is passed over.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "gateway/cluster/context.h"
@@ -13,5 +14,8 @@ Async<> give_receipts(Context& context, TimestepKey timestep, std::vector<BlockC
 
 // Other content was saved first. A holder that misses this is told by its next audit.
 Async<> mark_superseded(Context& context, TimestepKey timestep, std::vector<BlockChange> uploads);
+
+// Their upload has ended before any commit. Leaves out those whose blocks are saved.
+Async<> mark_withdrawn(Context& context, std::map<HolderId, std::vector<BlockKey>> copies);
 
 }  // namespace dlvr

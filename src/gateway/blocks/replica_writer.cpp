@@ -47,6 +47,11 @@ void ReplicaWriter::reject(HolderId holder) {
   puts_[holder] = {Put::failed, Clock::now()};
 }
 
+std::vector<HolderId> ReplicaWriter::abandon(std::function<void(HolderId)> on_late) {
+  on_late_ = std::move(on_late);
+  return {ever_stored_.begin(), ever_stored_.end()};
+}
+
 // Time spent behind frames on this gateway's link, or behind other puts that the holder is storing, is not its fault.
 void ReplicaWriter::note_progress(Time now) {
   for (auto& [holder, put] : puts_) {
@@ -96,6 +101,8 @@ Async<> ReplicaWriter::send(std::shared_ptr<ReplicaWriter> self, HolderId holder
     self->stored_.push_back(
         {.id = holder, .group = member.group, .speed = member.speed(), .part_time = member.is_part_time()});
     self->puts_[holder].state = Put::stored;
+    self->ever_stored_.insert(holder);
+    if (self->on_late_) self->on_late_(holder);
   } catch (const Fault& fault) {
     if (fault.reason == "disk_full") roster.note_room(holder, 0);
     self->reject(holder);

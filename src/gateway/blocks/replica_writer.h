@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "gateway/cluster/context.h"
 
@@ -24,6 +25,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   void reject(HolderId holder);
   // Makes spread() throw.
   void give_up() { is_given_up_ = true; }
+
+  // Gives the holders that have stored them so far, and calls `on_late` for each that yet does.
+  std::vector<HolderId> abandon(std::function<void(HolderId)> on_late);
 
  private:
   struct Put {
@@ -48,6 +52,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   Time moved_;  // When any of its puts last did.
   std::map<HolderId, Put> puts_;
   std::vector<Candidate> stored_;
+  std::set<HolderId> ever_stored_;  // One that was rejected may only have failed to answer.
+  std::function<void(HolderId)> on_late_;
   int retries_left_ = kCopies;
   bool is_given_up_ = false;
   Signal changed_;

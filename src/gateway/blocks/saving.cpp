@@ -147,8 +147,22 @@ Async<> record_in_order(Context& context, const UploadTarget& target, std::vecto
   }
 }
 
+Async<> withdraw(Context& context, TimestepKey timestep, std::span<const Pending> blocks) {
+  std::map<ReplicaWriter*, std::vector<BlockKey>> by_writer;
+  for (const Pending& block : blocks)
+    by_writer[block.writer.get()].push_back({timestep, block.change.block, block.change.fingerprint});
+  std::map<HolderId, std::vector<BlockKey>> copies;
+  for (const auto& [writer, keys] : by_writer) {
+    const auto on_late = [&context, keys = keys](HolderId holder) {
+      spawn(context.node.loop(), mark_withdrawn(context, {{holder, keys}}));
+    };
+    for (const HolderId holder : writer->abandon(on_late)) std::ranges::copy(keys, std::back_inserter(copies[holder]));
+  }
+  return mark_withdrawn(context, std::move(copies));
+}
+
 // After a definite refusal it marks the copies that are left over, or a recovery would save them.
-Async<> save_in_order(Context& context, const UploadTarget& target, std::vector<Pending> blocks) {
+Async<> spread_and_commit(Context& context, const UploadTarget& target, std::vector<Pending> blocks) {
   std::shared_ptr<const void> turn;
   if (const auto& take_turn = target.permit.terms().turn_with_holders) turn = co_await take_turn();
   target.require_standing(context.catalog.directory());
@@ -166,6 +180,27 @@ Async<> save_in_order(Context& context, const UploadTarget& target, std::vector<
   std::erase_if(changes, [&](const BlockChange& change) { return is_saved(now.replicas()[change.block]); });
   co_await mark_superseded(context, target.key(), std::move(changes));
   std::rethrow_exception(refusal);
+}
+
+// A want of holders or of the catalog is no definite refusal: the same bytes are likely to be sent again.
+Async<> save_in_order(Context& context, UploadTarget target, std::vector<Pending> blocks) {
+  const auto may_be_saved = std::make_shared<bool>();
+  Terms terms = target.permit.terms();
+  terms.on_commit = [may_be_saved, tell_caller = terms.on_commit] {
+    *may_be_saved = true;
+    if (tell_caller) tell_caller();
+  };
+  target.permit.narrow(std::move(terms));
+  std::exception_ptr failure;
+  try {
+    co_await spread_and_commit(context, target, blocks);
+    co_return;
+  } catch (const Fault& fault) {
+    if (*may_be_saved || fault.kind != FaultKind::unavailable) throw;
+    failure = std::current_exception();
+  }
+  co_await withdraw(context, target.key(), blocks);
+  std::rethrow_exception(failure);
 }
 
 }  // namespace

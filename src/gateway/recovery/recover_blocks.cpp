@@ -175,7 +175,9 @@ class TimestepRecovery {
       const wire::Inventory inventory = co_await context_.roster.take_inventory(holder, request);
       const std::set<BlockKey> receipts = co_await read_receipts(context_.roster, holder, key_);
       for (const BlockKey& key : from_wire(inventory.listed())) {
-        copies.push_back({key.block, key.fingerprint, holder, receipts.contains(key)});
+        const bool has_receipt = receipts.contains(key);
+        if (has_receipt || !survey_.withdrawn.contains({holder, key}))
+          copies.push_back({key.block, key.fingerprint, holder, has_receipt});
       }
     };
     co_await ask_each(context_, holders, holders.size(), list_one, report_);

@@ -36,6 +36,7 @@ Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   for (const BlockKey& key : from_wire(marked.message.refused())) refused.insert(key);
   for (const BlockKey& key : from_wire(marked.message.superseded()))
     (refused.contains(key) ? survey.refused : survey.superseded).insert(key);
+  for (const BlockKey& key : from_wire(marked.message.withdrawn())) survey.withdrawn.emplace(holder, key);
   const NotedDatasets notes = NotedDatasets::of(noted.message);
   for (const auto& [dataset, stamp] : notes.deleted) survey.datasets[dataset].deleted[holder] = stamp;
   for (const auto& [dataset, note] : notes.described)

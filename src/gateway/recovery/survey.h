@@ -34,6 +34,7 @@ struct HolderSurvey {
   uint64_t generation = 0;  // In which it began.
   std::map<DatasetId, OfDataset> datasets;
   std::set<BlockKey> superseded, refused;
+  std::set<std::pair<HolderId, BlockKey>> withdrawn;  // Other holders' copies of that content may have been saved.
   std::set<std::pair<HolderId, DatasetId>> unreadable_notes;
   std::vector<HolderId> answered;
   std::set<HolderId> put_off;  // Those of them that have something which cannot be settled yet.

@@ -112,10 +112,11 @@ Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId
 }
 
 // No recovery takes those, but an heir would lack the mark.
-Async<std::set<BlockKey>> superseded_on(Roster& roster, HolderId leaver) {
+Async<std::set<BlockKey>> unwanted_on(Roster& roster, HolderId leaver) {
   const wire::SetAside no_marks;
   const auto marked = co_await roster.call<wire::CopiesSetAside>(leaver, no_marks, Lane::control, kCallTimeout);
-  const std::vector<BlockKey> keys = from_wire(marked.message.superseded());
+  std::vector<BlockKey> keys = from_wire(marked.message.superseded());
+  std::ranges::copy(from_wire(marked.message.withdrawn()), std::back_inserter(keys));
   co_return std::set(keys.begin(), keys.end());
 }
 
@@ -246,10 +247,10 @@ Async<> hand_on(Context& context, const Roster::Member& leaver, Legacy& legacy, 
 // Gives how many copies are left. Those that earlier calls have handed on take none of the time for work.
 Async<size_t> hand_on_all(Context& context, const Roster::Member& leaver, std::vector<Legacy> legacies) {
   if (legacies.empty()) co_return 0;
-  const std::set<BlockKey> superseded = co_await superseded_on(context.roster, leaver.id());
+  const std::set<BlockKey> unwanted = co_await unwanted_on(context.roster, leaver.id());
   for (Legacy& legacy : legacies) {
     const bool is_left_out = co_await knows_by_another_time(context, leaver.id(), legacy.copies.front().of);
-    std::erase_if(legacy.copies, [&](const BlockKey& key) { return is_left_out || superseded.contains(key); });
+    std::erase_if(legacy.copies, [&](const BlockKey& key) { return is_left_out || unwanted.contains(key); });
   }
   std::erase_if(legacies, [](const Legacy& legacy) { return legacy.copies.empty(); });
   const std::function survey = [&](size_t i) { return survey_legacy(context.roster, leaver.id(), legacies[i]); };

@@ -20,6 +20,7 @@ class EvidenceService {
 
   uint64_t set_aside_bytes() const { return marks_.bytes(std::chrono::system_clock::now()); }
   FolderNote& folder() { return folder_; }
+  SetAsideMarks& marks() { return marks_; }
 
  private:
   enum class Work { reads, writes, notes };

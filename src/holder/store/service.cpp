@@ -16,6 +16,7 @@
 #include "holder/store/lost_token_notes.h"
 #include "holder/store/revocation_board.h"
 #include "holder/store/scrub.h"
+#include "holder/store/withdrawals.h"
 #include "holder/store/writer_lists.h"
 
 namespace dlvr {
@@ -55,6 +56,7 @@ class StorageService::Parts {
         workers_(store, heartbeat_.counting(std::move(pace))),
         copier_(node.endpoint(), workers_, copies_),
         evidence_(node, workers_),
+        withdrawals_(node.loop(), workers_, evidence_.marks()),
         lost_tokens_(node, workers_, writers_, evidence_.folder()),
         watch_(node, store, std::move(start_again)) {
     serve({Role::gateway, Role::anonymous}, &Parts::put);
@@ -119,6 +121,7 @@ class StorageService::Parts {
     if (only_shows_grant) co_return stored();
     if (queued_put_bytes_ > kMaxQueuedPutBytes)
       throw Fault(FaultKind::over_limit, "busy", "the holder's disk is behind");
+    if (call.from->peer().role != Role::gateway) withdrawals_.expect(call.from, call.message);
     queued_put_bytes_ += call.attachment.size();
     const std::shared_ptr<void> dequeue(nullptr, [&](void*) { queued_put_bytes_ -= call.attachment.size(); });
     const auto work =
@@ -149,6 +152,7 @@ class StorageService::Parts {
   }
 
   Async<Parcel<wire::Lacking>> confirm(Incoming<wire::ConfirmBlocks> call) {
+    co_await withdrawals_.reinstate(call.message.blocks());
     co_return Parcel<wire::Lacking>{confirm_blocks(store_, call.message)};
   }
 
@@ -238,6 +242,7 @@ class StorageService::Parts {
   StorageWorkers workers_;
   Copier copier_;
   EvidenceService evidence_;
+  Withdrawals withdrawals_;
   LostTokenNotes lost_tokens_;
   DiskWatch watch_;
   RevocationBoard revocations_{Clock::now()};

@@ -1,0 +1,48 @@
+#include "holder/store/withdrawals.h"
+
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+
+namespace dlvr {
+
+void Withdrawals::expect(const ConnectionPtr& loader, const wire::PutBlocks& put) {
+  if (loaders_.insert(loader).second) loader->on_close([this, loader] { spawn(loop_, withdraw(loader)); });
+  for (const wire::BlockCopy& copy : put.copies()) {
+    const BlockKey key{from_wire(put.of()), copy.block(), fingerprint_of(checksums_from_wire(copy.checksums()))};
+    if (!workers_.store.has(key)) unconfirmed_.try_emplace(key, loader.get());
+  }
+}
+
+Async<> Withdrawals::reinstate(const wire::BlockSet& blocks) {
+  wire::SetAside request;
+  for (const BlockKey& key : from_wire(blocks)) {
+    const auto found = unconfirmed_.find(key);
+    const bool is_being_marked = found != unconfirmed_.end() && found->second == nullptr;
+    if (found != unconfirmed_.end() && !is_being_marked) unconfirmed_.erase(found);
+    if (is_being_marked || marks_.is_withdrawn(key)) add_key(*request.mutable_take_back(), key);
+  }
+  if (!request.take_back().empty()) co_await apply(std::move(request));
+}
+
+Async<> Withdrawals::withdraw(ConnectionPtr loader) {
+  loaders_.erase(loader);
+  wire::SetAside request;
+  for (auto& [key, putter] : unconfirmed_) {
+    if (putter != loader.get()) continue;
+    putter = nullptr;
+    add_key(*request.mutable_withdrawn(), key);
+  }
+  if (request.withdrawn().empty()) co_return;
+  const std::shared_ptr<void> forget(nullptr, [&](void*) {
+    for (const BlockKey& key : from_wire(request.withdrawn())) unconfirmed_.erase(key);
+  });
+  co_await apply(request);
+}
+
+// One thread writes notes, so a mark is made before it is taken back.
+Async<> Withdrawals::apply(wire::SetAside request) {
+  const auto work = [&] { marks_.apply(request, std::chrono::system_clock::now()); };
+  co_await workers_.write_note(work);
+}
+
+}  // namespace dlvr
