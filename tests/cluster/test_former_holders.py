@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import time
+
 import pytest
 
 from catalog_records import lose_catalog, put, records
@@ -14,6 +16,7 @@ from test_unheard_holders import NO_REPAIR
 from uploads import Noise
 
 NOTE_HEAD_BYTES, CHECKSUM_BYTES = 16, 13
+NOTICED_WITHIN_S = 6  # That a holder has no copies on record.
 REPLACED = b"\xf8\x01\x01"  # Field 31 of a holder's record.
 
 
@@ -57,6 +60,26 @@ def test_it_counts_no_longer_once_they_are(start_cluster: StartCluster, how: str
     cluster.back_up(cluster.dir / "old.db")
     restore(cluster, [holder for holder in cluster.holders if holder.running and holder not in away])
     assert "recovering" not in write_off(cluster, away)
+
+
+@pytest.mark.parametrize("how", ["emptied", "revoked"])
+def test_it_still_counts_after_a_recovery_has_left_its_places_vacant(start_cluster: StartCluster, how: str) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    (*kept, lost), mate = cluster.holders[:3], cluster.holders[5]
+    only_these_run(cluster, [*kept, lost])
+    saved.put_all()
+    lost.wipe()
+    restore(cluster, [holder for holder in cluster.holders if holder not in (lost, mate)])
+    write_off(cluster, [lost, mate])
+    await_recovery(cluster)
+    only_these_run(cluster, cluster.holders[3:])  # Repair has no copy to make another from.
+    lose(cluster, lost, how)
+    time.sleep(NOTICED_WITHIN_S)
+    restore(cluster, [holder for holder in cluster.holders if holder.running])
+    assert "--accept-loss" in write_off(cluster, kept)
+    assert other.put(0) == 503
 
 
 def test_revoked_holders_count_though_an_empty_catalog_lacks_their_groups(start_cluster: StartCluster) -> None:
@@ -110,6 +133,27 @@ def test_holders_revoked_in_a_recovery_still_count_after_a_restart(start_cluster
     away.restart()
     await_recovery(cluster)
     saved.assert_reads_back()
+
+
+@pytest.mark.parametrize("then", ["nothing", "a restart"])
+def test_revoking_holders_in_a_recovery_accepts_no_loss(start_cluster: StartCluster, then: str) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=9)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    homes = saved.put_all().holders(0)
+    restore(cluster, [holder for holder in cluster.holders if holder not in homes])
+    for holder in homes:
+        cluster.run("keys revoke", holder.id)
+    if then == "a restart":
+        for step in Node.kill, Node.restart:
+            for node in cluster.catalog + cluster.gateways:
+                step(node)
+        cluster.wait_until_serving()
+    assert "--accept-loss" in cluster.run("recover", check=False).stdout
+    assert other.put(0) == 503
+    cluster.run("recover", "--accept-loss", check=False)
+    await_recovery(cluster)
+    other.put_all().assert_reads_back()
 
 
 NO_SIGN_OF_A_LOSS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a power cut")

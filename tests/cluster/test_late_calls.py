@@ -7,12 +7,13 @@ import contextlib
 import http.server
 import socket
 import threading
+import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from harness import Cluster, StartCluster, dlvr
+from harness import Cluster, StartCluster, dlvr, etcdctl
 from member_proxy import proxies_for
 from uploads import MARGIN, Noise, status_of
 
@@ -160,3 +161,17 @@ def test_a_deletion_that_was_refused_does_not_happen_later(
         proxy.deliver_held()
         assert cluster.call("GET", "/v1/datasets/noise/timesteps/0").status == 200
         noise.put_all().assert_reads_back()
+
+
+def test_a_write_off_that_was_refused_does_not_happen_later(start_cluster: StartCluster) -> None:
+    cluster, key = start_cluster(holders=3), "dlvr/1/live/directory/write-offs"
+    cluster.holders[0].kill()
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog[:1]) as (proxy,):
+        proxy.holds = base64.b64encode(key.encode())[:-4]
+        refused = cluster.call("POST", "/v1/recovery/write-offs", {"holders": ["h0"], "accept_loss": True})
+        assert refused.status == 503 and proxy.held
+        if refused.json()["reason"] == "outcome_unknown":  # A busy gateway has answered before its last lease ended.
+            time.sleep(10)
+        proxy.deliver_held()
+        found = etcdctl(cluster.catalog[0], "get", "--keys-only", key)
+        assert found.returncode == 0 and not found.stdout.strip()

@@ -98,12 +98,8 @@ record::Deletion deletion_of(DatasetId dataset, const DatasetStamp& stamp) {
 void plan_giving_up(const Directory& directory, HolderId holder, Txn& txn) {
   if (!may_have_forgotten_blocks_of(directory, holder)) return;
   record::WriteOffs write_offs = directory.write_offs;
-  write_offs.mutable_holders()->erase(holder);
-  if (directory.recovering) {
-    record::WriteOffs::WriteOff& write_off = (*write_offs.mutable_holders())[holder];
-    write_off.set_generation(directory.generation);
-    write_off.set_loss_accepted(true);
-  }
+  if (!directory.recovering || !is_written_off(directory, holder)) write_offs.mutable_holders()->erase(holder);
+  if (directory.recovering) (*write_offs.mutable_holders())[holder].set_generation(directory.generation);
   txn.puts.push_back({keys::kWriteOffs, write_offs.SerializeAsString()});
 }
 

@@ -207,6 +207,10 @@ std::set<HolderId> NoteSender::holders_with(Revision edition) const {
 void NoteSender::note_refilled(HolderId holder) {
   const auto noted = noted_.find(holder);
   if (noted == noted_.end() || !noted->second.is_refilling || !is_sound_()) return;
+  // A recovery leaves the places of lost copies vacant, so any of those may be this holder's.
+  if (!roster_.find(holder)->newcomer &&
+      std::ranges::any_of(catalog_.replica().all_block_tables(), &BlockTable::has_vacancies))
+    return;
   noted->second.is_refilled = true;
   noted->second.edition = 0;
 }

@@ -7,6 +7,7 @@
 #include "common/net/address.h"
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
+#include "gateway/access/timely_edit.h"
 
 namespace dlvr {
 namespace {
@@ -123,13 +124,15 @@ Async<> write_off_holders(Context& context, std::vector<std::string> names, bool
       write_off.clear_loss_accepted();
     }
     for (auto& [holder, write_off] : *write_offs.mutable_holders()) {
+      const Roster::Member* member = context.roster.find(holder);
+      if (accepts_loss && member && member->revoked) write_off.set_generation(directory.generation);
       if (write_off.generation() != directory.generation) continue;
       if (directory.is_lost) write_off.set_after_loss(true);
       if (accepts_loss) write_off.set_loss_accepted(true);
     }
     txn.puts.push_back({keys::kWriteOffs, write_offs.SerializeAsString()});
   };
-  co_await context.catalog.edit(plan);
+  co_await edit_in_time(context.catalog, plan);
 }
 
 MissedHolders missed_holders(const Directory& directory, const RecoveryReport& report) {
@@ -192,12 +195,15 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
     const bool is_short =
         holder.revoked() ? !is_replaced(holder) : std::ranges::count(state.refilling(), holder.id()) > 0;
     if (!member || !is_short || holder.newcomer()) continue;
+    // No restart takes a revocation back, as it does a write-off.
+    if (HolderStanding& standing = by_id[holder.id()]; holder.revoked() && was_written_off(directory, holder.id()))
+      standing.write_off = std::max(standing.write_off, HolderStanding::revoked);
     // A revocation that has outlived its holder's record names no group, so that may be any.
     short_groups.insert(holder.group().empty() ? -1 - static_cast<int>(holder.id()) : member->group);
   }
   std::vector<HolderStanding> holders;
   for (const auto& [id, member] : context.roster.members()) {
-    if (member.released && by_id[id].write_off != HolderStanding::loss_accepted) continue;
+    if (member.released && by_id[id].write_off < HolderStanding::revoked) continue;
     // It has had nothing to lose, and has nothing to tell.
     if (member.newcomer && !directory.is_lost && by_id[id].has_gaps && by_id[id].listing == HolderStanding::listed)
       continue;

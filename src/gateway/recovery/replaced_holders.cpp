@@ -25,6 +25,8 @@ Async<> note_replaced_holders(Context& context) {
   std::map<std::string, Revision> changed;
   for (const KeyValue& record : snapshot.ranges.at(0)) changed[record.key] = record.revision;
   const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
+  // A recovery leaves the places of lost copies vacant, so any of those may be such a holder's.
+  if (std::ranges::any_of(block_tables, &BlockTable::has_vacancies)) co_return;
   const auto count = [&] { return count_holdings(block_tables); };
   auto holdings = co_await run_on(context.workers, count);
   const std::function plan = [&](const Directory& directory, Txn& txn) {

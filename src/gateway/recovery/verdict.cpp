@@ -24,7 +24,7 @@ bool is_given_up(const HolderStanding& holder) { return holder.listing != listed
 
 bool shows_too_little(const HolderStanding& holder) { return is_silent(holder) || holder.has_gaps; }
 bool may_have_lost_copies(const HolderStanding& holder) { return is_given_up(holder) || holder.has_gaps; }
-bool may_yet_tell(const HolderStanding& holder) { return is_silent(holder) && holder.write_off != loss_accepted; }
+bool may_yet_tell(const HolderStanding& holder) { return is_silent(holder) && holder.write_off < revoked; }
 bool may_hide_a_loss(const HolderStanding& holder) { return may_yet_tell(holder) || holder.has_gaps; }
 
 bool counts_against_majority(const HolderStanding& holder) {
@@ -54,7 +54,7 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
   for (const HolderStanding& holder : holders) {
     if (holder.presence == up && is_silent(holder)) verdict.to_list.push_back(holder.name);
     if (holder.presence != up && is_needed(holder)) verdict.awaited.push_back(holder.name);
-    if (risks_blocks && is_given_up(holder) && holder.write_off == written_off)
+    if (risks_blocks && is_given_up(holder) && holder.write_off != loss_accepted)
       verdict.need_accepting.push_back(holder.name);
     if (holder.listing == unreadable && is_needed(holder)) verdict.cannot_read.push_back(holder.name);
     has_doubt |= (holder.listing == doubted || holder.listing == unreadable) && is_needed(holder);
@@ -96,9 +96,8 @@ std::string RecoveryVerdict::remark() const {
   }
   if (!need_accepting.empty()) {
     return fmt::format(
-        "the holders that are written off ({}) may have the last copies of some blocks. Start them, or run `dlvr "
-        "recover "
-        "--accept-loss`",
+        "the holders that are written off or revoked ({}) may have the last copies of some blocks. Start them if you "
+        "can, or run `dlvr recover --accept-loss`",
         fmt::join(need_accepting, ", "));
   }
   return knows_names ? "holders have different contents for some blocks. Run `dlvr recover`, which names them"

@@ -27,7 +27,12 @@ struct HolderStanding {
     absent,
     long_gone,  // For repair's grace period, even when the state began.
   };
-  enum WriteOff { kept, written_off, loss_accepted };
+  enum WriteOff {
+    kept,
+    written_off,
+    revoked,  // Before it was listed. It can tell nothing any more, but its loss has yet to be accepted.
+    loss_accepted,
+  };
 
   std::string name;
   int group = 0;
