@@ -3,10 +3,15 @@
 from __future__ import annotations
 
 import re
+import shutil
+import struct
 import time
 from pathlib import Path
 
+import xxhash
+
 from harness import Cluster, StartCluster, wait_for
+from node_protocol import field
 from test_certificates import openssl
 from test_forgetful_catalog import only_these_run, restore
 from test_recovery import await_recovery, write_off
@@ -101,3 +106,31 @@ def test_a_deletion_outlasts_the_revocation_of_the_gateway_that_signed_it(start_
     cluster.wait_until_serving()
     await_recovery(cluster)
     expect(noise.get(0).status, 404)
+
+
+def bytes_field(number: int, value: bytes) -> bytes:
+    """Of under 16 kB."""
+    return bytes([number << 3 | 2, len(value) & 0x7F | 0x80, len(value) >> 7]) + value
+
+
+@open_case("it looks like a deletion that was signed before the certificate ended")
+def test_a_gateways_expired_key_signs_no_deletion(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=3)
+    noise, holder = Noise(cluster, side=1).put_all(), cluster.holders[0]
+    keys = shutil.copytree(cluster.gateways[0].config["keys_dir"], tmp_path / "keys")
+    end_at(keys / "cluster.pem", time.time() - 3600, cluster, tmp_path)
+    holder.kill()
+    (path,) = holder.dir.glob("*.dataset")
+    described = path.read_bytes()[16:]
+    dataset, stamp = b"\x09" + field(described, 1), field(described, 10)
+    terms = bytes_field(1, b"dlvr.record.Deletion") + bytes_field(2, dataset + bytes_field(3, stamp))
+    (tmp_path / "terms").write_bytes(b"dlvr grant 1\n" + terms)
+    openssl("dgst", "-sha256", "-sign", keys / "cluster.key", "-out", tmp_path / "signature", tmp_path / "terms")
+    parts = terms, (keys / "cluster.pem").read_bytes(), (tmp_path / "signature").read_bytes()
+    proof = b"".join(bytes_field(number, part) for number, part in enumerate(parts, 1))
+    note = dataset + b"\x20\x01" + bytes_field(9, proof) + bytes_field(10, stamp)
+    path.write_bytes(b"DLVN" + struct.pack("<IQ", len(note), xxhash.xxh3_64_intdigest(note)) + note)
+    only_these_run(cluster, cluster.holders)
+    cluster.run("recover", check=False)
+    await_recovery(cluster)
+    expect(noise.get(0).status, 200)
