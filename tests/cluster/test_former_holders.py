@@ -82,6 +82,33 @@ def test_it_still_counts_after_a_recovery_has_left_its_places_vacant(start_clust
     assert other.put(0) == 503
 
 
+@pytest.mark.parametrize("how", ["it joins first", "its file `cluster` is deleted"])
+def test_an_emptied_holder_still_counts_in_an_empty_catalog(start_cluster: StartCluster, how: str) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=9)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    emptied, *away = saved.put_all().holders(0)
+    rest = [holder for holder in cluster.holders if holder not in away]
+    if how == "it joins first":
+        for node in cluster.nodes:
+            node.kill()
+        for node in emptied, *cluster.gateways, *cluster.catalog:
+            node.wipe()
+        for node in emptied, *cluster.gateways, *cluster.catalog:
+            node.restart()
+        wait_for(lambda: cluster.call("GET", "/v1/status").json().get("holders"), "it to join")
+        time.sleep(NOTICED_WITHIN_S)
+    else:
+        only_these_run(cluster, rest)
+        lose(cluster, emptied, "emptied")
+        emptied.kill()
+        (emptied.dir / "cluster").unlink()
+        lose_catalog(cluster)
+    only_these_run(cluster, rest)
+    wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").status == 200, "the dataset")
+    assert "--accept-loss" in write_off(cluster, away)
+    assert other.put(0) == 503
+
+
 def test_revoked_holders_count_though_an_empty_catalog_lacks_their_groups(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=9)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)

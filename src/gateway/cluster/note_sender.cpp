@@ -43,6 +43,9 @@ Value value_or_zero(const google::protobuf::Map<uint64_t, Value>& values, Datase
   return values.contains(dataset) ? values.at(dataset) : Value();
 }
 
+// Such a catalog may be a lost one's successor that has yet to hear of its data.
+bool is_unused(const Directory& directory) { return directory.datasets.empty() && directory.deleted.empty(); }
+
 bool outlives(const NotedDatasets& noted, DatasetId dataset, const DatasetStamp& deletion) {
   return noted.described.contains(dataset) && !deletion.covers(noted.described.at(dataset).growth.stamp);
 }
@@ -108,6 +111,9 @@ NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::functi
 void NoteSender::follow_directory() {
   const Directory& directory = catalog_.directory();
   times_digests_.clear();
+  if (directory.recovering) {
+    for (auto& [id, noted] : noted_) noted.is_refilled = false;
+  }
   // Encoded lists can be joined, so one entry serves for all.
   wire::HolderList one;
   wire::HolderList::Holder& holder = *one.add_holders();
@@ -206,7 +212,7 @@ std::set<HolderId> NoteSender::holders_with(Revision edition) const {
 
 void NoteSender::note_refilled(HolderId holder) {
   const auto noted = noted_.find(holder);
-  if (noted == noted_.end() || !noted->second.is_refilling || !is_sound_()) return;
+  if (noted == noted_.end() || !noted->second.is_refilling || noted->second.is_refilled || !is_sound_()) return;
   // A recovery leaves the places of lost copies vacant, so any of those may be this holder's.
   if (!roster_.find(holder)->newcomer &&
       std::ranges::any_of(catalog_.replica().all_block_tables(), &BlockTable::has_vacancies))
@@ -261,8 +267,7 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   }
   if (is_sound && !request.notes().empty()) request.set_is_sound(true);
   if (is_sound && request.notes().empty()) request.set_closes_gaps(noted.has_gaps);
-  if (is_sound && (noted.is_refilled || catalog_.directory().datasets.empty()))
-    request.set_is_refilled(noted.is_refilling);
+  if (is_sound && noted.is_refilled && !is_unused(catalog_.directory())) request.set_is_refilled(noted.is_refilling);
   // While holders first join there is nothing to recover.
   if (noted.holders_digest != holders_digest_ && !catalog_.directory().datasets.empty()) {
     // Parsing merges the two parts of the field.
@@ -276,7 +281,10 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
 // The first call on a connection sends nothing, and learns what the holder has.
 Async<> NoteSender::send_missing(HolderId holder) {
   const bool is_known = noted_.contains(holder);
-  if (is_known && roster_.find(holder)->newcomer) note_refilled(holder);
+  const auto note_if_it_had_nothing = [&] {
+    if (roster_.find(holder)->newcomer || catalog_.directory().datasets.empty()) note_refilled(holder);
+  };
+  note_if_it_had_nothing();
   wire::KeepDatasetNotes request = is_known ? missing(noted_.at(holder)) : wire::KeepDatasetNotes();
   if (!is_known || request.ByteSizeLong() > 0) {
     const Lane lane = request.ByteSizeLong() <= kMaxControlBytes ? Lane::control : Lane::bulk;
@@ -284,6 +292,7 @@ Async<> NoteSender::send_missing(HolderId holder) {
     const auto reply = co_await roster_.call<wire::NotedDatasets>(holder, std::move(request), lane, kCallTimeout);
     noted_[holder] = {NotedDatasets::of(reply.message),
                       holders_sent != 0 ? holders_sent : reply.message.holders_digest()};
+    note_if_it_had_nothing();
   }
   if (Noted& noted = noted_.at(holder); missing(noted).ByteSizeLong() == 0)
     noted.edition = catalog_.directory().edition;

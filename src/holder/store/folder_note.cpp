@@ -10,6 +10,9 @@
 
 namespace dlvr {
 
+// The same note again, since the manual has the first deleted in order to change the authority.
+constexpr const char* kSpareName = "gaps";
+
 FolderNote::FolderNote(Disk& disk, uint64_t authority) : disk_(disk), authority_(authority) {
   const bool is_empty = std::ranges::none_of(
       disk.list(), [](const std::string& name) { return is_pack_name(name) || name.ends_with(DatasetNotes::kSuffix); });
@@ -19,10 +22,14 @@ FolderNote::FolderNote(Disk& disk, uint64_t authority) : disk_(disk), authority_
   if (!is_empty && joined_under_ != authority) other_authority_ = joined_under_;
   if (joined_under_ == 0) unvouched_ = DatasetNotes::list(disk);
   is_admitted_ = other_authority_ == 0 && unvouched_.empty();
+  if (state != NoteState::sound) (void)read_note(disk, kSpareName, note);
   has_gaps_ = note.has_gaps();
   is_refilling_ = note.is_refilling() || (state == NoteState::absent && is_empty);
   // Releases up to 0.4.0 kept no such file.
-  if (state == NoteState::absent ? is_empty : state != NoteState::sound) set_gaps(true);
+  if (state == NoteState::absent ? is_empty : state != NoteState::sound) {
+    has_gaps_ = true;
+    save();
+  }
 }
 
 void FolderNote::note_joined() {
@@ -49,6 +56,7 @@ void FolderNote::save() {
   note.set_has_gaps(has_gaps_);
   note.set_is_refilling(is_refilling_);
   try {
+    write_note(disk_, kSpareName, note);
     write_note(disk_, kFileName, note);
   } catch (const Fault& fault) {
     spdlog::warn("noting the folder's cluster: {}", fault.what());
