@@ -75,6 +75,8 @@ def test_it_still_counts_after_a_recovery_has_left_its_places_vacant(start_clust
     write_off(cluster, [lost, mate])
     await_recovery(cluster)
     only_these_run(cluster, cluster.holders[3:])  # Repair has no copy to make another from.
+    if how == "revoked":  # Its mate counts towards a majority only once it has been listed again.
+        wait_for(lambda: cluster.call("PUT", f"/v1/holders/{lost.id}/revoked").status == 200, "the revocation")
     lose(cluster, lost, how)
     time.sleep(NOTICED_WITHIN_S)
     restore(cluster, [holder for holder in cluster.holders if holder.running])
