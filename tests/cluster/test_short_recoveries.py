@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from harness import StartCluster
-from test_forgetful_catalog import only_these_run, restore
+from harness import StartCluster, wait_for
+from test_forgetful_catalog import SERIES, only_these_run, restore
 from test_recovery import await_recovery
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise, drain_as_far_as_it_goes
@@ -25,3 +25,15 @@ def test_a_drain_does_not_stand_in_for_accepting_a_loss(start_cluster: StartClus
     only_these_run(cluster, cluster.holders)
     await_recovery(cluster)
     saved.assert_reads_back()
+
+
+def test_a_new_dataset_is_confirmed_only_once_a_recovery_would_find_it(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, [])
+    assert cluster.call("PUT", "/v1/datasets/run", SERIES).json().get("reason") == "too_few_holders"
+    only_these_run(cluster, cluster.holders[:1])
+    wait_for(lambda: cluster.call("PUT", "/v1/datasets/run", SERIES).status == 200, "the holder's note")
+    restore(cluster, cluster.holders)
+    await_recovery(cluster)
+    assert cluster.call("GET", "/v1/datasets/run").status == 200

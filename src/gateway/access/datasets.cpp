@@ -36,6 +36,17 @@ DatasetPtr put_beside(const std::string& name, const Directory& directory, Datas
   return found->second;
 }
 
+// A recovery finds a description on any one holder. Three have it before any block is saved.
+Async<> require_noted(Context& context) {
+  const Revision edition = context.catalog.directory().edition;
+  for (const bool is_needed : {false, true}) {
+    co_await context.notes.spread(is_needed);
+    if (!context.notes.holders_with(edition).empty()) co_return;
+  }
+  throw Fault(FaultKind::unavailable, too_few_holders().reason,
+              "the dataset is on record, but no holder knows that yet: repeat the call");
+}
+
 }  // namespace
 
 void require_room_for(const DatasetEntry& dataset, const Directory& directory) {
@@ -95,7 +106,7 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
     if (found == datasets.end()) continue;
     DatasetPtr created = found->second;
     require_same_description(created->description, created->appended, description);
-    co_await context.notes.spread();
+    co_await require_noted(context);
     co_await context.await_memory();
     co_return created;
   }
