@@ -282,7 +282,8 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
 Async<> NoteSender::send_missing(HolderId holder) {
   const bool is_known = noted_.contains(holder);
   const auto note_if_it_had_nothing = [&] {
-    if (roster_.find(holder)->newcomer || catalog_.directory().datasets.empty()) note_refilled(holder);
+    const Roster::Member* member = roster_.find(holder);
+    if (member && (member->newcomer || catalog_.directory().datasets.empty())) note_refilled(holder);
   };
   note_if_it_had_nothing();
   wire::KeepDatasetNotes request = is_known ? missing(noted_.at(holder)) : wire::KeepDatasetNotes();
