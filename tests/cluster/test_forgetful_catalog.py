@@ -543,10 +543,11 @@ def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: St
 
     write_off(cluster, late, "--accept-loss")  # The operator gives them up, wrongly.
     refused.assert_reads_back()
+    only_these_run(cluster, early + late[:1])  # If all three came at once, their bytes could go back on record.
+    cluster.run("recover", check=False)
     only_these_run(cluster, cluster.holders)
-    wait_for(lambda: saved.get(0).body == saved.cut(0), "the bytes that were confirmed last")
-    wait_for(lambda: all((holder.dir / "set-aside").exists() for holder in early), "the marks")
-    assert all(holder.metrics()['dlvr_stored_bytes{kind="set_aside"}'] > 0 for holder in early)
+    wait_for(lambda: all((holder.dir / "set-aside").exists() for holder in late), "the marks")
+    assert all(holder.metrics()['dlvr_stored_bytes{kind="set_aside"}'] > 0 for holder in late)
 
 
 def test_a_revoked_name_hides_no_absent_holder_from_a_recovery(start_cluster: StartCluster) -> None:

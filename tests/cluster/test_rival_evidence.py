@@ -92,7 +92,7 @@ def test_an_unconfirmed_copy_does_not_outweigh_a_saved_timestep(start_cluster: S
     assert ready_times(cluster) == [3]
 
 
-@pytest.mark.parametrize("homes_return", ["before the restore", "with the restore", "never"])
+@pytest.mark.parametrize("homes_return", ["before the restore", "with the restore", "first", "never"])
 def test_a_restore_brings_back_no_block_whose_loss_was_accepted(start_cluster: StartCluster, homes_return: str) -> None:
     cluster = start_cluster(*NO_REPAIR)
     given_up, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
@@ -106,7 +106,12 @@ def test_a_restore_brings_back_no_block_whose_loss_was_accepted(start_cluster: S
     if homes_return == "before the restore":
         only_these_run(cluster, cluster.holders)
         cluster.run("recover")
-    restore(cluster, others if homes_return == "never" else cluster.holders)
+    if homes_return == "first":
+        restore(cluster, homes + others[:1])
+        cluster.run("recover", check=False)
+        only_these_run(cluster, cluster.holders)
+    else:
+        restore(cluster, others if homes_return == "never" else cluster.holders)
     if homes_return == "never":
         write_off(cluster, homes, "--accept-loss")
     await_recovery(cluster)

@@ -15,13 +15,7 @@ uint64_t entry_of(const std::string& holder) { return checksum(std::as_bytes(std
 // A saved block's holders lie in three groups. Fewer could be hostile, and must not have the catalog's hashes dropped.
 bool predates_accepted_loss(const DatasetEntry& dataset, const Directory& directory,
                             const HolderSurvey::OfDataset& found) {
-  std::set<HolderId> witnesses;
-  for (const auto& [version, holders] : found.described) {
-    const DatasetStamp& noted = version.growth.stamp;
-    if (!dataset.stamp.covers(noted) &&
-        !std::ranges::includes(holders_given_up(dataset.stamp, directory), holders_given_up(noted, directory)))
-      witnesses.insert(holders.begin(), holders.end());
-  }
+  const std::set<HolderId> witnesses = witnesses_of_accepted_loss(dataset, directory, found);
   if (witnesses.empty()) return false;
   std::set<std::string> groups;
   for (const auto& [name, holder] : directory.holders) {
@@ -57,6 +51,18 @@ std::set<HolderId> holders_given_up(const DatasetStamp& stamp, const Directory& 
     if (stamp.edits.contains(entry_of(name))) holders.insert(holder.id());
   }
   return holders;
+}
+
+std::set<HolderId> witnesses_of_accepted_loss(const DatasetEntry& dataset, const Directory& directory,
+                                              const HolderSurvey::OfDataset& found) {
+  std::set<HolderId> witnesses;
+  for (const auto& [version, holders] : found.described) {
+    const DatasetStamp& noted = version.growth.stamp;
+    if (!dataset.stamp.covers(noted) &&
+        !std::ranges::includes(holders_given_up(dataset.stamp, directory), holders_given_up(noted, directory)))
+      witnesses.insert(holders.begin(), holders.end());
+  }
+  return witnesses;
 }
 
 Async<> forget_outdated_datasets(Catalog& catalog, const Permit& permit, const HolderSurvey& survey) {

@@ -16,6 +16,10 @@ DatasetStamp stamp_for_upload(const DatasetEntry& dataset, const Directory& dire
 
 std::set<HolderId> holders_given_up(const DatasetStamp& stamp, const Directory& directory);
 
+// Those whose notes tell of one that the record lacks.
+std::set<HolderId> witnesses_of_accepted_loss(const DatasetEntry& dataset, const Directory& directory,
+                                              const HolderSurvey::OfDataset& found);
+
 // Takes datasets off the record, so that they are recovered from the holders alone: those from before an accepted loss,
 // whose blocks may have been replaced since, and those whose description was guessed and has now been found.
 Async<> forget_outdated_datasets(Catalog& catalog, const Permit& permit, const HolderSurvey& survey);

@@ -171,8 +171,8 @@ Async<wire::DatasetNote> guess_note(Context& context, DatasetId id, const Holder
   co_return note;
 }
 
-// An absent holder may have the true description.
-Async<> put_off_guess(Catalog& catalog, const HolderSurvey::OfDataset& found, HolderSurvey& survey) {
+// An absent holder may know better.
+Async<> put_off_description(Catalog& catalog, const HolderSurvey::OfDataset& found, HolderSurvey& survey) {
   for (const auto& [timestep, holders] : found.timesteps) survey.put_off.insert(holders.begin(), holders.end());
   const std::function mark = [](const Directory& directory, Txn& txn) {
     if (!directory.is_lost) plan_loss(txn);
@@ -187,12 +187,18 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
     if (directory.deleted.contains(id) && directory.deleted.at(id).covers(found.merged_stamp())) continue;
     const DatasetPtr on_record = directory.find(id);
     if (!on_record && found.described.empty() && found.timesteps.empty()) continue;
+    // Too few have told of an accepted loss. Once the record has their stamp, no others would be counted.
+    if (on_record && !witnesses_of_accepted_loss(*on_record, directory, found).empty() &&
+        !missed_holders(directory, report).names.empty()) {
+      co_await put_off_description(context.catalog, found, survey);
+      continue;
+    }
     const DatasetPtr newest = co_await newest_description(context, id, found, report);
     if (!newest) {
       if (missed_holders(directory, report).names.empty() && !needs_accepting(context, survey, report)) {
         notes.push_back(co_await guess_note(context, id, found));
       } else {
-        co_await put_off_guess(context.catalog, found, survey);
+        co_await put_off_description(context.catalog, found, survey);
       }
       continue;
     }
