@@ -33,7 +33,7 @@ std::vector<std::string> pack_samples() {
         quad.blue[pixel] = quad.alpha[pixel] - quad.red[pixel];
       }
     }
-    pack_stripe(stripe, Packing::quick, columns, samples[columns]);
+    pack_stripe(stripe, Packing::quick, {0.6F, std::vector(columns, 0.25F)}, samples[columns]);
   }
   return samples;
 }

@@ -8,6 +8,7 @@
 #include "common/base/machine.h"
 #include "common/base/parallel.h"
 #include "common/base/time.h"
+#include "common/view/ray_grid.h"
 #include "image/composite/blend.h"
 #include "image/composite/codec.h"
 #include "image/composite/compose.h"
@@ -21,24 +22,29 @@ namespace {
 constexpr int kSide = 1024, kRepeats = 5, kComposeThreads = 4;
 
 struct Options {
-  int volume_side = 1024, edge = 2, level = 0;
+  int volume_side = 1024, edge = 2, level = 0, grid = 0;
   unsigned threads = usable_cores();
   bool avx2 = false, thrifty = false;
 };
 
-using PartialImage = std::vector<Stripe>;
+struct PartialImage {
+  Allowances allowances;
+  std::vector<Stripe> stripes;
+};
 
 std::vector<PartialImage> draw(const VoxelSource& volume, const View& view, const Options& options) {
   const std::vector<IndexBox> scenes = scenes_in_order(volume.geometry(), view.camera, options.edge);
   const std::vector<Level> levels = uniform_levels(volume.geometry(), static_cast<Level>(options.level));
   const auto optics = make_optics(view.transfer);
-  std::vector<PartialImage> images(scenes.size());
+  std::vector<PartialImage> images;
+  images.reserve(scenes.size());
+  for (const IndexBox& scene : scenes) images.push_back({{volume.geometry(), view, scene}, {}});
   for_each_in_parallel(scenes.size(), options.threads, [&](size_t n) {
     const Caster caster(volume.geometry(), view, optics, make_scene(volume, scenes[n], levels));
-    for (int index = 0; index < stripe_count(view.height); ++index) {
+    for (int index = 0; index < stripe_count(view.rays().height); ++index) {
       Stripe stripe;
       caster.draw(index, false, stripe);
-      if (!stripe.quads.empty()) images[n].push_back(std::move(stripe));
+      if (!stripe.quads.empty()) images[n].stripes.push_back(std::move(stripe));
     }
   });
   return images;
@@ -54,12 +60,12 @@ Packed pack(const std::vector<PartialImage>& images, Packing packing) {
   Packed packed{std::vector<std::string>(images.size())};
   Stripe warm;
   for (size_t n = 0; n < images.size(); ++n) {
-    for (const Stripe& stripe : images[n]) {
+    for (const Stripe& stripe : images[n].stripes) {
       warm = stripe;
       for (const PixelQuad& quad : warm.quads)
         packed.tinted_pixels += std::ranges::max(quad.alpha) > 0 ? kQuadPixels : 0;
       const Time began = Clock::now();
-      pack_stripe(warm, packing, n, packed.images[n]);
+      pack_stripe(warm, packing, images[n].allowances.of(warm), packed.images[n]);
       packed.seconds += to_seconds(Clock::now() - began);
     }
     packed.bytes += packed.images[n].size();
@@ -75,7 +81,7 @@ double worst_packing_error(const View& view, const std::vector<PartialImage>& im
   for (int index = 0; index < stripe_count(kSide); ++index)
     canvas.push_back({index, 0, std::vector<PixelQuad>(kSide / kQuadSide * kQuadsPerColumn)});
   for (size_t n = 0; n < images.size(); ++n) {
-    for (const Stripe& stripe : images[n]) blend_behind(stripe, view, exact);
+    for (const Stripe& stripe : images[n].stripes) blend_behind(stripe, view, exact);
     std::string_view rest = packed.images[n];
     while (const auto stripe = take_stripe(rest))
       blend_behind(*stripe, columns_of(stripe->header, canvas[stripe->header.index].quads));
@@ -140,7 +146,9 @@ void run(const Options& options) {
                                        {"zoom", camera({{1.03, 0.78, 0.8}}, {{0.59, 0.55, 0.59}})}}) {
     auto transfer = transfers.begin();
     for (const char* look : {"layers", "opaque", "fog", "shells"}) {
-      measure(fmt::format("{} {}", view_name, look), *volume, {kSide, kSide, aim, *transfer++}, options);
+      View view{kSide, kSide, aim, *transfer++};
+      view.fewer_rays = fewer_rays_of(view.pixels(), options.grid);
+      measure(fmt::format("{} {}", view_name, look), *volume, view, options);
     }
   }
 }
@@ -155,6 +163,7 @@ int main(int argc, char** argv) {
   program.add_option("--side", options.volume_side, "Of the volume")->check(CLI::Range(32, 2048));
   program.add_option("--edge", options.edge, "Blocks along one partial image's cube")->check(CLI::Range(1, 64));
   program.add_option("--level", options.level)->check(CLI::Range(0, 3));
+  program.add_option("--grid", options.grid, "Each halves the rays")->check(CLI::Range(0, dlvr::kRayGrids - 1));
   program.add_option("--threads", options.threads, "For drawing, which is not timed")->check(CLI::PositiveNumber);
   program.add_flag("--avx2", options.avx2, "Do not use AVX-512");
   program.add_flag("--thrifty", options.thrifty, "The code that spares the link");

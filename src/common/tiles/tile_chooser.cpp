@@ -15,7 +15,7 @@ TileChooser::TileChooser(const NearZero& near)
     : geometry_(near.geometry()),
       drawn_(drawn_box(near.geometry(), near.view())),
       kind_(near.geometry(), near.view()),
-      rule_(near.view().transfer, length(drawn_.max - drawn_.min), std::ranges::max(near.geometry().spacing)),
+      rule_(near.view().transfer, length(drawn_.max - drawn_.min)),
       camera_(near.view().camera),
       axes_(near.view().camera),
       width_(near.view().rays().width * near.view().ray_aspect()),
@@ -53,25 +53,25 @@ TileSelection TileChooser::choose(const TileIndex& index, Level level, const Ind
         }
         if (!kind_.shows(sampled, entry.range.low, entry.range.high)) continue;
         if (!is_seen(overlap(sampled, drawn), stripes)) continue;
-        selection[tile] = sections_needed(entry, level);
+        selection[tile] = sections_needed(entry);
       }
     }
   }
   return selection;
 }
 
-TileSelection TileChooser::usable(const TileIndex& index, Level level, TileSelection held) const {
+TileSelection TileChooser::usable(const TileIndex& index, TileSelection held) const {
   for (size_t tile = 0; tile < held.size(); ++tile) {
     const TileEntry& entry = index.entries()[tile];
     if (held[tile] == 0 || held[tile] == entry.sections()) continue;
-    if (rule_.tints(with_largest_errors(entry.range)) && held[tile] < sections_needed(entry, level)) held[tile] = 0;
+    if (rule_.tints(with_largest_errors(entry.range)) && held[tile] < sections_needed(entry)) held[tile] = 0;
   }
   return held;
 }
 
-int TileChooser::sections_needed(const TileEntry& entry, Level level) const {
+int TileChooser::sections_needed(const TileEntry& entry) const {
   if (is_exact_) return entry.sections();
-  return std::max(entry.sections() - rule_.spare_bits(entry.range, level) / kLayerBits, 1);
+  return std::max(entry.sections() - rule_.spare_bits(entry.range) / kLayerBits, 1);
 }
 
 bool TileChooser::is_seen(const Box& box, const StripeRange& stripes) const {

@@ -26,12 +26,12 @@ class TileChooser {
                        const StripeRange& stripes = {}) const;
 
   // What may be decoded of tiles that were read for other views: without those whose errors would show in this one.
-  TileSelection usable(const TileIndex& index, Level level, TileSelection held) const;
+  TileSelection usable(const TileIndex& index, TileSelection held) const;
 
  private:
   explicit TileChooser(const NearZero& near);
 
-  int sections_needed(const TileEntry& entry, Level level) const;
+  int sections_needed(const TileEntry& entry) const;
   bool is_seen(const Box& box, const StripeRange& stripes) const;
 
   Geometry geometry_;

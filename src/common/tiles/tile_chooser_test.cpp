@@ -8,6 +8,7 @@
 #include "common/base/hash.h"
 #include "common/tiles/coded_level.h"
 #include "common/tiles/tile_set.h"
+#include "common/view/margin.h"
 #include "tools/source/synthetic.h"
 #include "tools/verify/ray_grid.h"
 #include "tools/verify/reference.h"
@@ -16,7 +17,7 @@ namespace dlvr {
 namespace {
 
 const Geometry kGeometry{{96, 64, 64}, 128};
-constexpr double kBound = kMostTileBias + 4 * kMostTileDeviation;
+constexpr double kBound = kTileMargin;
 
 double noise(const Index3& at) {
   return (scramble(kGeometry.voxels_of(kGeometry.grid()).offset(at) + 1) >> 11) * 0x1p-53;
@@ -155,9 +156,25 @@ TEST(TileChooser, LeavesOutOnlyWhatTheLensTheClipBoxAndTheStripesCannotSee) {
   EXPECT_LT(share_read, 0.3);
 }
 
+// Data can be made to suit the dither, so that all of a ray's voxels are rounded the same way.
+TEST(PrecisionRule, KeepsTheBoundIfEveryVoxelIsOffByTheMost) {
+  for (const Scale scale : {Scale::linear, Scale::log}) {
+    for (double opacity = 0.01; opacity < 100; opacity *= 1.7) {
+      const View view = along_x({scale, 16, {{1, {1, 1, 1}, 0}, {2, {1, 1, 1}, opacity}}});
+      constexpr float kValue = 1.001F;
+      const int bits = PrecisionRule(view.transfer, kGeometry.shape[0]).spare_bits({kValue, kValue});
+      const auto red_of = [&](float value) {
+        const WholeVolume volume(kGeometry, [&](const Index3&) { return value; });
+        return Reference(volume, view).pixel(uniform_levels(kGeometry, 0), 8, 8)[0];
+      };
+      EXPECT_NEAR(red_of(kValue + std::ldexp(1.F, bits - 24)), red_of(kValue), kBound) << opacity;
+    }
+  }
+}
+
 TEST(PrecisionRule, ASlopeCountsThoughTheRatioOfItsEndsOverflows) {
-  const PrecisionRule rule({Scale::log, 1, {{1e-10, {}, 0}, {1e300, {}, 1e6}}}, 100, 1);
-  EXPECT_LT(rule.spare_bits({1e-10F, 2e-10F}, 0), kLayerBits);
+  const PrecisionRule rule({Scale::log, 1, {{1e-10, {}, 0}, {1e300, {}, 1e6}}}, 100);
+  EXPECT_LT(rule.spare_bits({1e-10F, 2e-10F}), kLayerBits);
 }
 
 TEST(PrecisionRule, AConstantTileAtAPointOfTheTransferFunctionTintsIfThatPointDoes) {
@@ -166,7 +183,7 @@ TEST(PrecisionRule, AConstantTileAtAPointOfTheTransferFunctionTintsIfThatPointDo
     transfer.scale = Scale::linear;
     transfer.unit_length = 1;
     transfer.points = std::move(points);
-    return PrecisionRule(transfer, 100, 1).tints({value, value});
+    return PrecisionRule(transfer, 100).tints({value, value});
   };
   EXPECT_TRUE(tints({{1, {}, 1}}, 1));
   const std::vector<TransferPoint> points{{0, {}, 1}, {1, {}, 0}, {2, {}, 3}, {3, {}, 3}};

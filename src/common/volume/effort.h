@@ -37,6 +37,6 @@ constexpr double kEffortPerSurfaceRay = 20, kEffortPerSurfaceCrossing = 35, kEff
                  kEffortPerSurfaceHit = 160;
 
 // Packing one pixel of a partial image.
-constexpr double kEffortPerPixel = 2, kEffortPerThriftyPixel = 3.5;
+constexpr double kEffortPerPixel = 4.5, kEffortPerThriftyPixel = 6;
 
 }  // namespace dlvr

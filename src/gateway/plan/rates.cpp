@@ -19,10 +19,11 @@ void Correction::observe(double actual, double expected) {
   expected_ = kKeptPerObservation * expected_ + expected;
 }
 
-// Rays that lie further apart differ more.
+// Rays that lie further apart differ more, and those that will be enlarged are packed more finely.
 Rates first_rates() {
   Rates rates;
-  for (RayGrid grid = 0; grid < kRayGrids; ++grid) rates[grid].fill(Rate(1, 2 * std::pow(pitch_of(grid), 0.7)));
+  for (RayGrid grid = 0; grid < kRayGrids; ++grid)
+    rates[grid].fill(Rate(1, (grid == 0 ? 2.3 : 2.9) * std::pow(pitch_of(grid), 0.7)));
   return rates;
 }
 

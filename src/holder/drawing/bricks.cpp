@@ -160,7 +160,7 @@ FetchState BrickReader::look_up(const Job& job, Fetch& fetch) {
     const auto& decoded = *static_cast<const Decoded*>(kept->data.get());
     const auto serves = [&] {
       return covers(decoded.depths, choose(job, fetch, *decoded.index)) &&
-             chooser_for(job, fetch)->usable(*decoded.index, fetch.key.level, decoded.depths) == decoded.depths;
+             chooser_for(job, fetch)->usable(*decoded.index, decoded.depths) == decoded.depths;
     };
     if (fits(job, fetch.key, *decoded.index) && (decoded.is_whole || (!job.is_prefetch && serves())))
       held->brick = decoded.brick;
@@ -263,7 +263,7 @@ std::shared_ptr<const Brick> BrickReader::decode(const Job& job, const Fetch& fe
   const IndexBox box = tiles.index().crop_to(tiles.depths());
   if (!keeps_at_once(fetch, sizeof(float) * room_for(box)))
     return decode_once(geometry, fetch.key.level, tiles, held.wanted);
-  const TileSelection depths = chooser_for(job, fetch)->usable(tiles.index(), fetch.key.level, tiles.depths());
+  const TileSelection depths = chooser_for(job, fetch)->usable(tiles.index(), tiles.depths());
   auto brick =
       std::make_shared<const Brick>(geometry, Voxels{fetch.key.level, box, {}}, tile_source(tiles, depths, box));
   offer_decoded(fetch, tiles, depths, brick);

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "common/base/fault.h"
-#include "common/base/hash.h"
 #include "common/volume/effort.h"
 #include "image/composite/codec.h"
 
@@ -14,13 +13,13 @@ namespace {
 
 constexpr size_t kOpticsKept = 24;
 
-double draw_and_pack(const Caster& caster, int index, const Job& job, std::string& packed, const Pause& pause = {}) {
+double draw_and_pack(const Caster& caster, const Allowances& allowances, int index, const Job& job, std::string& packed,
+                     const Pause& pause = {}) {
   thread_local Stripe stripe;
   const double effort = caster.draw(index, job.cancelled, stripe, pause);
   if (job.cancelled || stripe.quads.empty()) return effort;
   const bool thrifty = job.task.thrifty;
-  pack_stripe(stripe, thrifty ? Packing::thrifty : Packing::quick, job.subject->geometry.block_id(job.task.blocks.low),
-              packed);
+  pack_stripe(stripe, thrifty ? Packing::thrifty : Packing::quick, allowances.of(stripe), packed);
   return effort + (thrifty ? kEffortPerThriftyPixel : kEffortPerPixel) * kQuadPixels * stripe.quads.size();
 }
 
@@ -49,6 +48,7 @@ struct ProbeScene {
   Job job{.subject = std::make_shared<const Subject>(make_subject())};
   const Subject& subject = *job.subject;
   Caster caster{subject.geometry, subject.view, make_optics(subject.view.transfer), make_scene(subject.geometry)};
+  Allowances allowances{subject.geometry, subject.view, subject.geometry.grid()};
 };
 
 }  // namespace
@@ -102,8 +102,9 @@ void TaskRenderer::draw(Slice& slice, const Pause& pause) {
   Job& job = *slice.job;
   if (job.cancelled || slice.failure) return;
   const Caster& caster = *workspace_of(job).caster;
+  const Allowances allowances(job.subject->geometry, job.subject->view, job.task.blocks);
   for (int index = job.task.first_stripe; index < job.task.end_stripe && !job.cancelled; ++index) {
-    if (slice.stripes & stripe_bit(index)) draw_and_pack(caster, index, job, slice.packed, pause);
+    if (slice.stripes & stripe_bit(index)) draw_and_pack(caster, allowances, index, job, slice.packed, pause);
   }
   // The next slice of the turn can then read into the same memory.
   if (slice.stripes == job.task.stripes) job.workspace.reset();
@@ -114,7 +115,7 @@ double TaskRenderer::probe() {
   std::string packed;
   double effort = 0;
   for (int index = 0; index < stripe_count(ProbeScene::kPixels); ++index) {
-    effort += draw_and_pack(scene.caster, index, scene.job, packed);
+    effort += draw_and_pack(scene.caster, scene.allowances, index, scene.job, packed);
   }
   return effort;
 }

@@ -1,4 +1,4 @@
-dlvr_folder(composite USES view LINKS hwy::hwy PkgConfig::deflate ZLIB::ZLIB TEST_USES render verify)
+dlvr_folder(composite USES volume LINKS hwy::hwy PkgConfig::deflate ZLIB::ZLIB TEST_USES render verify)
 
 # Their loops over pixels are left to the compiler's vectoriser.
 set_source_files_properties(compose.cpp ray_image.cpp PROPERTIES COMPILE_OPTIONS -O3)

@@ -22,7 +22,7 @@ auto counts_after(int last) {
   return counts;
 }
 
-// A bell that lies a little below the neighbours' mean. Where those are narrow, the dither's own noise takes over.
+// A bell that lies a little below the neighbours' mean. Where those are narrow, rounding's own noise takes over.
 auto counts_of_widths(int kind, int sum) {
   struct Bell {
     int drop;

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-#include "common/view/stripe.h"
+#include "image/composite/allowance.h"
 
 namespace dlvr {
 
@@ -14,7 +14,6 @@ enum class Packing : uint8_t {
 };
 
 // Appends one stripe to `packed`. Packed stripes may be joined in any order. A clear stripe appends nothing.
-// `seed` differs between the partial images of a frame, so that their rounding errors do not add up.
-void pack_stripe(const Stripe& stripe, Packing packing, uint32_t seed, std::string& packed);
+void pack_stripe(const Stripe& stripe, Packing packing, const Allowance& allowance, std::string& packed);
 
 }  // namespace dlvr

@@ -1,6 +1,5 @@
 #include "image/composite/codec.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
@@ -9,17 +8,16 @@
 #include <random>
 
 #include "common/base/hash.h"
+#include "common/view/margin.h"
 #include "image/composite/blend.h"
 #include "image/composite/code_book.h"
 #include "image/composite/compose.h"
-#include "image/composite/precision.h"
 #include "tools/verify/image.h"
 
 namespace dlvr {
 namespace {
 
-// In 8-bit levels. The codec's share of the margin is 0.7, and these seeded cases stay a little within it.
-constexpr double kShare = 0.65;
+constexpr float kShare = packing_margin(false);
 
 // Not premultiplied.
 struct Tint {
@@ -40,9 +38,9 @@ Stripe paint(int columns, const std::function<Tint(int pixel)>& tint_of) {
   return stripe;
 }
 
-std::string pack(const Stripe& stripe, Packing packing, uint32_t seed = 0) {
+std::string pack(const Stripe& stripe, Packing packing, float share = 1, float levels = kShare) {
   std::string packed;
-  pack_stripe(stripe, packing, seed, packed);
+  pack_stripe(stripe, packing, {levels, std::vector(stripe.quads.size() / kQuadsPerColumn, share)}, packed);
   return packed;
 }
 
@@ -55,9 +53,9 @@ void in_turn(int count, const std::function<void(int)>& job) {
 }
 
 // The error of each channel of each pixel, over black and over white.
-std::vector<double> errors_of(const std::vector<Stripe>& layers, Packing packing, uint32_t seed) {
+std::vector<double> errors_of(const std::vector<Stripe>& layers, Packing packing, float levels = kShare) {
   std::vector<PixelQuad> canvas(layers[0].quads.size());
-  for (const Stripe& layer : layers) unpack(pack(layer, packing, seed++), canvas);
+  for (const Stripe& layer : layers) unpack(pack(layer, packing, 1.F / layers.size(), levels), canvas);
   std::vector<double> errors;
   for (size_t n = 0; n < canvas.size() * kQuadPixels; ++n) {
     const size_t quad = n / kQuadPixels, pixel = n % kQuadPixels;
@@ -102,36 +100,67 @@ TEST_P(CodecTest, AFewLayersOfAnythingStayWithinTheShare) {
   for (uint32_t round = 0; round < 400; ++round) {
     std::vector<Stripe> layers(1 + round % 4);
     std::ranges::generate(layers, [&] { return ragged(static_cast<int>(1 + round % 41)); });
-    ASSERT_LT(std::ranges::max(errors_of(layers, packing_, 4 * round)), kShare) << "round " << round;
+    ASSERT_LT(std::ranges::max(errors_of(layers, packing_)), kShare) << "round " << round;
   }
 }
 
 // The worst case: every layer rounds the same values, and they are as unlike the background as can be.
 TEST_P(CodecTest, IdenticalFaintLayersDoNotPileUpErrors) {
   for (const int count : {10, 46, 190, 3000}) {
-    const Stripe fog = paint(
-        4, [&](int pixel) { return Tint{{1, 0, uniform()}, -std::expm1(-std::pow(1.12F, pixel - 110.F) / count)}; });
-    double worst = 0;
-    std::vector<double> squares(fog.quads.size() * kQuadPixels * 6);
-    const int rounds = 30'000 / count;
-    for (int round = 0; round < rounds; ++round) {
-      const std::vector<double> errors = errors_of(std::vector(count, fog), packing_, round * count);
-      worst = std::max(worst, std::ranges::max(errors));
-      for (size_t n = 0; n < errors.size(); ++n) squares[n] += errors[n] * errors[n] / rounds;
+    const Stripe fog = paint(4, [&](int pixel) {
+      return Tint{{1, 0, uniform()}, -std::expm1(-std::pow(1.12F, pixel - 110.F) / count)};
+    });
+    for (const float levels : {kShare, float{packing_margin(true)}})
+      EXPECT_LT(std::ranges::max(errors_of(std::vector(count, fog), packing_, levels)), levels) << count << " layers";
+  }
+}
+
+// One that the code holds exactly, with one pixel changed by too little to move any of its patch's rounded frequencies.
+TEST_P(CodecTest, APictureMadeToSuitTheRoundingKeepsTheShare) {
+  Stripe layer = paint(4, [](int) { return Tint{{0.5, 0.5, 0.5}, 0.9}; });
+  std::vector<PixelQuad> held(layer.quads.size());
+  unpack(pack(layer, packing_), held);
+  for (int pixel = 0; pixel < std::ssize(held) * kQuadPixels; ++pixel) {
+    for (float change = 0.5; change < 2; change += 0.05F) {
+      layer.quads = held;
+      layer.quads[pixel / kQuadPixels].red[pixel % kQuadPixels] += change / 255;
+      ASSERT_LT(std::ranges::max(errors_of({layer}, packing_)), kShare) << pixel << " by " << change;
     }
-    EXPECT_LT(worst, kShare) << count << " layers";
-    if (rounds > 500) {
-      EXPECT_LT(std::sqrt(std::ranges::max(squares)), kWorstDeviation) << count << " layers";
-    }
+  }
+}
+
+// These need high parts, and at last the floats themselves. What is left is the rounding of the blend.
+TEST_P(CodecTest, AnyAllowanceIsKept) {
+  for (const float levels : {0.1F, 0.01F, 0.001F, 0.0005F, 0.F}) {
+    for (int columns = 1; columns < 40; ++columns)
+      ASSERT_LT(std::ranges::max(errors_of({ragged(columns)}, packing_, levels)), levels + 1e-5) << levels;
+  }
+}
+
+TEST_P(CodecTest, PatchesWithNoShareAreExactAmongPackedOnes) {
+  const Stripe noise = paint(64, [&](int) { return Tint{{uniform(), uniform(), uniform()}, uniform()}; });
+  Allowance allowance{kShare, {}};
+  for (int column = 0; column < 64; ++column) allowance.shares.push_back(column / 4 % 3 == 1 ? 0 : 1);
+  std::string packed;
+  pack_stripe(noise, packing_, allowance, packed);
+  std::vector<PixelQuad> canvas(noise.quads.size());
+  unpack(packed, canvas);
+  for (size_t n = 0; n < canvas.size() * kQuadPixels; ++n) {
+    const size_t quad = n / kQuadPixels, pixel = n % kQuadPixels;
+    ASSERT_NEAR(canvas[quad].green[pixel], noise.quads[quad].green[pixel],
+                allowance.shares[quad / kQuadsPerColumn] * kShare / 255);
   }
 }
 
 TEST_P(CodecTest, ClearPixelsStayClearAndCostNothing) {
   EXPECT_EQ(pack({}, packing_), "");
   EXPECT_EQ(pack(paint(9, [](int) { return Tint{}; }), packing_), "");
-  for (uint32_t seed = 0; seed < 100; ++seed) {
-    const std::string packed =
-        pack(paint(1000, [](int pixel) { return Tint{{1, 1, 1}, pixel == 777 ? 1.F : 0}; }), packing_, seed);
+  for (float share = 1; share > 0.01F; share *= 0.9F) {
+    const std::string packed = pack(paint(1000,
+                                          [](int pixel) {
+                                            return Tint{{1, 1, 1}, pixel == 777 ? 1.F : 0};
+                                          }),
+                                    packing_, share);
     EXPECT_LT(packed.size(), 256);
     std::vector<PixelQuad> canvas(2000);
     unpack(packed, canvas);
@@ -146,15 +175,16 @@ TEST_P(CodecTest, ClearPixelsStayClearAndCostNothing) {
 // Each layer's few opaque pixels make it round its clear ones too.
 TEST_P(CodecTest, ClearPixelsBesideOpaqueOnesStayClearThroughManyLayers) {
   const Stripe posts = paint(4, [](int pixel) { return Tint{{1, 1, 1}, pixel % 37 == 0 ? 1.F : 0}; });
-  const std::vector<double> errors = errors_of(std::vector(20'000, posts), packing_, 0);
+  const std::vector<double> errors = errors_of(std::vector(20'000, posts), packing_);
   for (size_t n = 0; n < errors.size(); ++n) ASSERT_LT(errors[n], n / 6 % 37 == 0 ? kShare : 0.05);
 }
 
 TEST_P(CodecTest, PatchesAfterAClearGapLandInTheirColumns) {
   for (int gap = 1; gap < 70; ++gap) {
-    const Stripe islands =
-        paint(3 * gap + 7, [&](int pixel) { return Tint{{1, 0.5, 0}, pixel / 32 % (gap + 1) == 1 ? 0.8F : 0}; });
-    ASSERT_LT(std::ranges::max(errors_of({islands}, packing_, gap)), kShare) << gap;
+    const Stripe islands = paint(3 * gap + 7, [&](int pixel) {
+      return Tint{{1, 0.5, 0}, pixel / 32 % (gap + 1) == 1 ? 0.8F : 0};
+    });
+    ASSERT_LT(std::ranges::max(errors_of({islands}, packing_)), kShare) << gap;
   }
 }
 
@@ -163,16 +193,18 @@ TEST_P(CodecTest, TheWidestNoisiestStripeFits) {
   const Stripe noise = paint(1024, [&](int) { return Tint{{coin(), coin(), coin()}, 0.01F + 0.99F * coin()}; });
   const std::string packed = pack(noise, packing_);
   ASSERT_TRUE(is_well_formed(packed, 4096, 8));
-  EXPECT_LT(std::ranges::max(errors_of({noise}, packing_, 0)), kShare);
+  EXPECT_LT(std::ranges::max(errors_of({noise}, packing_)), kShare);
+  EXPECT_LT(std::ranges::max(errors_of({noise}, packing_, 0)), 1e-5);
 }
 
 // Opaque halves of opposite colours give the largest coefficients that there are.
 TEST_P(CodecTest, TheStrongestEdgesFit) {
   for (const int period : {1, 4, 16, 32, 64}) {
     for (const float dark_alpha : {0.F, 1.F}) {
-      const Stripe edges =
-          paint(8, [&](int pixel) { return pixel / period % 2 ? Tint{{1, 1, 1}, 1} : Tint{{}, dark_alpha}; });
-      EXPECT_LT(std::ranges::max(errors_of({edges}, packing_, period)), kShare) << period;
+      const Stripe edges = paint(8, [&](int pixel) {
+        return pixel / period % 2 ? Tint{{1, 1, 1}, 1} : Tint{{}, dark_alpha};
+      });
+      EXPECT_LT(std::ranges::max(errors_of({edges}, packing_)), kShare) << period;
     }
   }
 }
@@ -223,7 +255,7 @@ TEST(Packing, ThatIsThriftyTakesFarFewerBytes) {
 
 // If this fails, the format has changed and needs a new version.
 TEST(CodeBook, IsThatOfItsVersion) {
-  EXPECT_EQ(kStripeFormatVersion, 4);
+  EXPECT_EQ(kStripeFormatVersion, 5);
   EXPECT_EQ(checksum(std::as_bytes(std::span(&code_book(), 1))), 11454221522455195785U);
 }
 
@@ -239,23 +271,6 @@ TEST(PackedStripes, AreWellFormedOnlyWholeAndInsideTheImage) {
   for (size_t size = 1; size < packed.size(); ++size) EXPECT_FALSE(is_well_formed(packed.substr(0, size), 29, 17));
   packed[0] ^= 1;
   EXPECT_FALSE(is_well_formed(packed, 29, 17)) << "another version";
-}
-
-// An expected failure. The margin is kept by chance, so a picture that is made to suit the dither can miss it: here one
-// that the code holds exactly, with one pixel changed by too little to move any of its patch's rounded frequencies.
-TEST(CodecKnownIssue, APictureMadeToSuitTheDitherKeepsTheShare) {
-  Stripe layer = paint(4, [](int) { return Tint{{0.5, 0.5, 0.5}, 0.9}; });
-  std::vector<PixelQuad> held(layer.quads.size());
-  unpack(pack(layer, Packing::quick), held);
-  double worst = 0;
-  for (int pixel = 0; pixel < std::ssize(held) * kQuadPixels; ++pixel) {
-    for (float change = 0.5; change < 2; change += 0.05F) {
-      layer.quads = held;
-      layer.quads[pixel / kQuadPixels].red[pixel % kQuadPixels] += change / 255;
-      worst = std::max(worst, std::ranges::max(errors_of({layer}, Packing::quick, 0)));
-    }
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, 0.7), "worst");
 }
 
 }  // namespace

@@ -32,10 +32,11 @@ std::vector<std::string> pack_blocks(const VoxelSource& volume, const View& view
   Stripe stripe;
   for (const IndexBox& block : scenes_in_order(geometry, view.camera, 1)) {
     const Caster caster(geometry, view, optics, make_scene(volume, block, levels));
+    const Allowances allowances(geometry, view, block);
     packed.emplace_back();
     in_reverse(stripe_count(view.rays().height), [&](int index) {
       caster.draw(index, false, stripe);
-      pack_stripe(stripe, packed.size() % 2 ? Packing::quick : Packing::thrifty, packed.size(), packed.back());
+      pack_stripe(stripe, packed.size() % 2 ? Packing::quick : Packing::thrifty, allowances.of(stripe), packed.back());
     });
     EXPECT_TRUE(is_well_formed(packed.back(), view.rays().width, view.rays().height));
   }

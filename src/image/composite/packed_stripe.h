@@ -1,4 +1,4 @@
-// The framing of packed stripes: a header of 14 bytes, and then the pixels.
+// The framing of packed stripes: a header of 12 bytes, and then the pixels.
 #pragma once
 
 #include <bit>
@@ -11,8 +11,7 @@ namespace dlvr {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr int kStripeFormatVersion = 4;
-constexpr int kSeedBits = 28;
+constexpr int kStripeFormatVersion = 5;
 
 // Fields run from the least significant bit up.
 struct [[gnu::packed]] StripeHeader {
@@ -20,15 +19,14 @@ struct [[gnu::packed]] StripeHeader {
   uint32_t index : 9;
   uint32_t first_column : 10;
   uint32_t last_column : 10;
-  uint64_t body_bytes : 19;
+  uint64_t body_bytes : 23;
   uint64_t thrifty : 1;
-  uint64_t seed : kSeedBits;
-  uint64_t code_bytes : 16;  // The body's first part.
-  uint16_t tops_bytes;       // Its second.
+  uint64_t code_bytes : 20;  // The body's first part.
+  uint64_t tops_bytes : 20;  // Its second.
 
   int columns() const { return static_cast<int>(last_column) - static_cast<int>(first_column) + 1; }
 };
-static_assert(sizeof(StripeHeader) == 14);
+static_assert(sizeof(StripeHeader) == 12);
 
 struct PackedStripe {
   StripeHeader header;

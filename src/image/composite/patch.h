@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 
 #include "common/view/stripe.h"
@@ -39,5 +40,11 @@ struct alignas(64) Coefficients {
   int32_t members[kMembers][kGroups];
 };
 using Channels = std::array<Coefficients, kChannels>;
+
+// Both codes take coefficients of so many bits. A patch with larger ones is sent as their low and their high parts.
+constexpr int kCodedBits = 15;
+
+// The last resort is to send a patch's floats.
+constexpr size_t kUnpackedPatchBytes = kPatchQuads * sizeof(PixelQuad);
 
 }  // namespace dlvr

@@ -1,31 +1,41 @@
-// What is quantised, how finely, and why that is enough at any depth of layers.
+// What is quantised, and how far each layer may be off so that any depth of them keeps the margin.
 //
 // A pixel of alpha a and premultiplied colour C is held as its root g = root_of(a), and its tints
-// (C - a * base) / tint_scale(g), where `base` is one colour for the whole patch. These go through orthonormal maps,
-// and are rounded with a dither that differs from layer to layer. So every rounding error is uniform, unbiased, and
-// independent of the data and of all others, even where layers are identical.
+// (C - a * base) / tint_step(g), where `base` is one colour for the whole patch. These go through orthonormal maps,
+// and are rounded. The writer unpacks each patch again, and shortens its steps until every pixel is within its limit.
 //
-// A layer's error reaches the picture times the transmittance T in front of it. Both scales make a faint layer's
-// variance proportional to its alpha, and along any ray T^2 * a sums to at most 1. precision_test.cpp searches all
-// stacks of alphas, colours and bases, and finds that the whole error's standard deviation never passes
-// kWorstDeviation.
+// A layer's error is the most that it moves a pixel, whatever lies behind it. It reaches the picture times the
+// transmittance in front. Count errors in margins, and let V(r) = sqrt(c^2 + (1 - c^2) r), with c = kOpaqueLimit.
+// A layer with the share w has for its limit the least of V(r + w) - (1 - a) V(r) over all r >= 0. So if layers whose
+// shares sum to r are off by at most V(r), then with this one in front they are off by at most V(r + w). And V(1) = 1.
+// That limit grows with the root of a faint layer's alpha, as the steps do.
 #pragma once
+
+#include <array>
 
 namespace dlvr {
 
-// In 8-bit levels. A frame may be off by 1, of which the ray caster has 0.3. The rest is 5.4 of these.
-constexpr double kWorstDeviation = 0.13;
+// What an opaque pixel may be off by, however small its share.
+constexpr float kOpaqueLimit = 0.5F;
 
-constexpr float kStepsPerRoot = 1150, kStepsPerTint = 446;
+// This part of the margin is kept out of the above, and goes by shares alone. It is all that a clear pixel has.
+constexpr float kClearPart = 0.02F;
+
+// With the longest steps.
+constexpr float kStepsPerRoot = 384, kStepsPerTint = 128;
+
+// Each notch shortens a patch's steps, and four halve them. Beyond the last, floats have no more digits.
+constexpr int kNotchesPerHalving = 4, kLastNotch = 48;
+constexpr float shortening_at(int notch) {
+  constexpr std::array<float, kNotchesPerHalving> kFirst{1, 1.1875F, 1.40625F, 1.6875F};
+  return kFirst[notch % kNotchesPerHalving] * static_cast<float>(1 << notch / kNotchesPerHalving);
+}
 
 // The root is sqrt(a) up to here, and then goes on in a straight line, since an opaque layer's alpha matters in full.
 constexpr float kRootKnee = 0.5F;
 constexpr float kOpaqueRoot = 1 / (2 * kRootKnee) + kRootKnee / 2;
 
-// What a rounded root's square is too high by, on average. Over thousands of clear layers it would add up.
-constexpr float kRootVariance = 1 / (12 * kStepsPerRoot * kStepsPerRoot);
-
-// A column with no more alpha than this is left out. It would take 100,000 such layers to lose 0.03 of a level.
-constexpr float kClearAlpha = 1e-9F;
+// Another kind of processor may unpack a pixel differently, by this times the root of its alpha.
+constexpr float kReadersRounding = 2e-6F;
 
 }  // namespace dlvr

@@ -1,4 +1,4 @@
-// What comes before a patch's coefficients: its base colour, its mean root, and its colour axes.
+// What comes before a patch's coefficients: its base colour, its mean root, its colour axes and its steps.
 #pragma once
 
 #include <bit>
@@ -12,6 +12,8 @@ struct Preface {
   Base base;
   int mean_root;  // The root's first coefficient, which is far larger than the others.
   Turns turns;
+  int notch = 0;  // Beyond kLastNotch, the patch is not packed.
+  bool has_highs = false;
 };
 
 // Numbers of 16 bits that are sent as changes from the last patch's: their common width, and then each, folded so that
@@ -62,19 +64,23 @@ class PrefaceCoder {
     const auto [bits, angles] = preface.turns;
     angle_bits_.write(bits, book_, out);
     out.put_short(angles[0] | (angles[1] | angles[2] << bits) << bits, 3 * bits);
+    notch_.write({preface.notch}, book_, out);
+    out.put_short(preface.has_highs, 1);
   }
 
   [[gnu::always_inline]] Preface read(BitReader& in) {
     Preface preface{base_.read(book_, in), mean_root_.read(book_, in)[0], {}};
     preface.turns.bits = std::min(angle_bits_.read(book_, in), Turns::kMostBits);
     for (uint32_t& angle : preface.turns.angles) angle = in.take(preface.turns.bits);
+    preface.notch = std::max(notch_.read(book_, in)[0], 0);
+    preface.has_highs = in.take(1);
     return preface;
   }
 
  private:
   const CodeBook& book_ = code_book();
   Drifting<3> base_;
-  Drifting<1> mean_root_;
+  Drifting<1> mean_root_, notch_;
   CountCoder angle_bits_{8};
 };
 

@@ -19,9 +19,10 @@ struct Input {
   const char* lows;
 };
 
-// Whatever the input, one patch takes neither the writer nor the reader further into any part than this. The lows of
-// the quick code go furthest.
-constexpr size_t kPatchPartBytes = kChannels * (sizeof(uint64_t) + kGroups * (kWidths - 1)) + kBitStreamSlack;
+// Whatever the input, one patch takes neither the writer nor the reader further into any part than this. Of packed
+// ones, the lows of the quick code go furthest.
+constexpr size_t kPatchPartBytes = kUnpackedPatchBytes + kBitStreamSlack;
+static_assert(2 * (kChannels * (sizeof(uint64_t) + kGroups * (kWidths - 1))) <= kUnpackedPatchBytes);
 
 // A number under kCounts that is mostly close to the last one.
 class CountCoder {

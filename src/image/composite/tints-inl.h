@@ -6,6 +6,7 @@
 #define DLVR_COMPOSITE_TINTS_INL_H
 #endif
 
+#include <cstring>
 #include <span>
 
 #include "image/composite/colour_axes.h"
@@ -22,13 +23,19 @@ constexpr std::array kColours{&PixelQuad::red, &PixelQuad::green, &PixelQuad::bl
 
 HWY_INLINE Floats channel_of(const Base& base, int c) { return all(static_cast<float>(base[c]) * (1.F / kBaseWhite)); }
 
-HWY_INLINE bool is_clear(const PixelQuad* column) {
+HWY_INLINE bool is_clear(const PixelQuad* column, float most_alpha) {
   Floats most = all(0);
 #pragma GCC unroll 4
   for (size_t n = 0; n < kQuadPixels; n += kLanes) {
     most = hn::Max(most, hn::Max(load(column[0].alpha + n), load(column[1].alpha + n)));
   }
-  return hn::AllFalse(FloatTag(), hn::Gt(most, all(kClearAlpha)));
+  return hn::AllFalse(FloatTag(), hn::Gt(most, all(most_alpha)));
+}
+
+// A pixel as it is packed, without what rounding has put out of range.
+HWY_INLINE Floats alpha_in(const PixelQuad& quad, size_t n) { return hn::Max(load(quad.alpha + n), all(1e-20F)); }
+HWY_INLINE Floats light_in(const PixelQuad& quad, int c, size_t n, Floats alpha) {
+  return hn::Clamp(load(quad.*kColours[c] + n), all(0), alpha);
 }
 
 HWY_INLINE Floats root_of(Floats alpha) {
@@ -47,14 +54,14 @@ HWY_INLINE Base split(const PixelQuad* quads, Planes& planes, Plane& white) {
   Floats sums[3]{}, whites = all(0);
   for (int t = 0; t < kPatchQuads; ++t) {
     for (size_t n = 0; n < kQuadPixels; n += kLanes) {
-      const Floats alpha = hn::Max(load(quads[t].alpha + n), all(1e-20F)), root = root_of(alpha);
+      const Floats alpha = alpha_in(quads[t], n), root = root_of(alpha);
       const Floats steps = hn::Div(all(1), tint_step(root));
       store(hn::Mul(root, all(kStepsPerRoot)), planes[0].quads[t] + n);
       store(hn::Mul(alpha, steps), white.quads[t] + n);
       whites = hn::MulAdd(alpha, steps, whites);
 #pragma GCC unroll 3
       for (int c = 0; c < 3; ++c) {
-        const Floats tint = hn::Mul(hn::Clamp(load(quads[t].*kColours[c] + n), all(0), alpha), steps);
+        const Floats tint = hn::Mul(light_in(quads[t], c, n, alpha), steps);
         store(tint, planes[1 + c].quads[t] + n);
         sums[c] = hn::Add(sums[c], tint);
       }
@@ -107,24 +114,45 @@ HWY_INLINE void turn(const ColourAxes axes, Planes& planes) {
   }
 }
 
-// `canvas` holds the patch's first few quads, or all. Alpha may come out a little under 0 or over 1: cutting it off
-// there would bias it.
+// Fills in the premultiplied colour of the pixels of quad `t` from `n` on, and returns their alpha.
+HWY_INLINE Floats join(const Planes& planes, const Base& base, const ColourAxes& axes, size_t t, size_t n,
+                       Floats (&light)[3]) {
+  const Floats root = hn::Mul(load(planes[0].quads[t] + n), all(1 / kStepsPerRoot));
+  const Floats curved = hn::Min(root, all(kRootKnee)), step = tint_step(root);
+  const Floats alpha = hn::Mul(curved, hn::MulSub(root, all(2), curved));
+  const Floats turned[3]{load(planes[1].quads[t] + n), load(planes[2].quads[t] + n), load(planes[3].quads[t] + n)};
+#pragma GCC unroll 3
+  for (int c = 0; c < 3; ++c)
+    light[c] = hn::MulAdd(step, mix(turned, axes[0][c], axes[1][c], axes[2][c]), hn::Mul(alpha, channel_of(base, c)));
+  return alpha;
+}
+
+HWY_INLINE void put_behind(const Floats (&light)[3], Floats alpha, PixelQuad& canvas, size_t n) {
+  const Floats covered = load(canvas.alpha + n), open = hn::Sub(all(1), covered);
+  store(hn::MulAdd(open, alpha, covered), canvas.alpha + n);
+#pragma GCC unroll 3
+  for (int c = 0; c < 3; ++c) store(hn::MulAdd(open, light[c], load(canvas.*kColours[c] + n)), canvas.*kColours[c] + n);
+}
+
+// Here and below, `canvas` holds the patch's first few quads, or all.
 HWY_INLINE void blend(const Planes& planes, const Base base, const ColourAxes axes, std::span<PixelQuad> canvas) {
   for (size_t t = 0; t < canvas.size(); ++t) {
     for (size_t n = 0; n < kQuadPixels; n += kLanes) {
-      const Floats root = hn::Mul(load(planes[0].quads[t] + n), all(1 / kStepsPerRoot));
-      const Floats curved = hn::Min(root, all(kRootKnee));
-      const Floats alpha = hn::MulSub(curved, hn::MulSub(root, all(2), curved), all(kRootVariance));
-      const Floats covered = load(canvas[t].alpha + n), open = hn::Sub(all(1), covered);
-      const Floats seen_alpha = hn::Mul(open, alpha), seen_step = hn::Mul(open, tint_step(root));
-      store(hn::Add(covered, seen_alpha), canvas[t].alpha + n);
-      const Floats turned[3]{load(planes[1].quads[t] + n), load(planes[2].quads[t] + n), load(planes[3].quads[t] + n)};
-#pragma GCC unroll 3
-      for (int c = 0; c < 3; ++c) {
-        float* light = canvas[t].*kColours[c] + n;
-        const Floats tint = mix(turned, axes[0][c], axes[1][c], axes[2][c]);
-        store(hn::MulAdd(seen_step, tint, hn::MulAdd(seen_alpha, channel_of(base, c), load(light))), light);
-      }
+      Floats light[3];
+      const Floats alpha = join(planes, base, axes, t, n, light);
+      put_behind(light, alpha, canvas[t], n);
+    }
+  }
+}
+
+HWY_INLINE void blend_unpacked(const char* quads, std::span<PixelQuad> canvas) {
+  for (size_t t = 0; t < canvas.size(); ++t) {
+    PixelQuad quad;
+    std::memcpy(&quad, quads + t * sizeof quad, sizeof quad);
+    for (size_t n = 0; n < kQuadPixels; n += kLanes) {
+      const Floats alpha = alpha_in(quad, n);
+      const Floats light[3]{light_in(quad, 0, n, alpha), light_in(quad, 1, n, alpha), light_in(quad, 2, n, alpha)};
+      put_behind(light, alpha, canvas[t], n);
     }
   }
 }

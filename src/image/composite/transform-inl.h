@@ -16,28 +16,6 @@ using namespace lanes;
 
 constexpr int mirror_of(int quad) { return quad ^ (kPatchQuads - kQuadsPerColumn); }
 
-// Adding a large number leaves the nearest whole one in the low bits.
-HWY_INLINE hn::Vec<IntTag> rounded(Floats values) {
-  const Floats large = all(0x1.8p23F);
-  return hn::Sub(hn::BitCast(IntTag(), hn::Add(values, large)), hn::BitCast(IntTag(), large));
-}
-
-// For each coefficient, an offset of up to half a step either way. It is added before rounding, and taken off after.
-HWY_INLINE void make_dither(uint32_t seed, Planes& dither) {
-  uint32_t index = 0;
-  for (Plane& plane : dither) {
-    for (float* quad : plane.quads) {
-      for (size_t n = 0; n < kQuadPixels; n += kLanes, index += kLanes) {
-        auto mixed = hn::Xor(hn::Mul(hn::Iota(WordTag(), index), words(0x9E3779B1)), words(seed));
-        mixed = hn::Mul(hn::Xor(mixed, hn::ShiftRight<16>(mixed)), words(0x85EBCA6B));
-        mixed = hn::Mul(hn::Xor(mixed, hn::ShiftRight<13>(mixed)), words(0xC2B2AE35));
-        const Floats whole = hn::ConvertTo(FloatTag(), hn::BitCast(IntTag(), mixed));
-        store(hn::Mul(whole, all(0x1p-32F)), quad + n);
-      }
-    }
-  }
-}
-
 // Even frequencies take the sums of mirrored pixels, and odd ones their differences.
 // Inlined, this and its inverse would have their factors spilled to the stack.
 static HWY_NOINLINE void analyse_across(const Plane& in, const Basis& basis, Plane& out) {
@@ -69,16 +47,14 @@ static HWY_NOINLINE void analyse_across(const Plane& in, const Basis& basis, Pla
   }
 }
 
-// The second half of analysing, which also rounds.
-HWY_INLINE void analyse_down(const Plane& in, const Basis& basis, const Plane& dither, Coefficients& out) {
+HWY_INLINE void analyse_down(const Plane& in, const Basis& basis, Plane& out) {
 #pragma GCC unroll 4
   for (int t = 0; t < kPatchQuads; t += kQuadsPerColumn) {
     const float* rows = in.quad(t / kQuadsPerColumn, 0);
     Floats even[kQuadPixels / kLanes], odd[kQuadPixels / kLanes];  // Stored last, so that the rows are loaded once.
 #pragma GCC unroll 2
     for (size_t n = 0, v = 0; n < kQuadPixels; n += kLanes, ++v) {
-      even[v] = load(dither.quads[t] + n);
-      odd[v] = load(dither.quads[t + 1] + n);
+      even[v] = odd[v] = all(0);
 #pragma GCC unroll 4
       for (int y = 0; y < kStripeRows / 2; ++y) {
         const Floats upper = repeat_row(rows + y * kQuadSide, n);
@@ -89,8 +65,8 @@ HWY_INLINE void analyse_down(const Plane& in, const Basis& basis, const Plane& d
     }
 #pragma GCC unroll 2
     for (size_t n = 0, v = 0; n < kQuadPixels; n += kLanes, ++v) {
-      hn::Store(rounded(even[v]), IntTag(), out.members[t] + n);
-      hn::Store(rounded(odd[v]), IntTag(), out.members[t + 1] + n);
+      store(even[v], out.quads[t] + n);
+      store(odd[v], out.quads[t + 1] + n);
     }
   }
 }
@@ -116,13 +92,13 @@ static HWY_NOINLINE void synthesise_across(const Plane& in, const Basis& basis, 
   }
 }
 
-HWY_INLINE void without_dither(const Coefficients& in, const Plane& dither, Plane& out) {
+HWY_INLINE void from_steps(const Coefficients& in, float step, Plane& out) {
 #pragma GCC unroll 8
   for (int t = 0; t < kPatchQuads; ++t) {
 #pragma GCC unroll 2
     for (size_t n = 0; n < kQuadPixels; n += kLanes) {
       const Floats whole = hn::ConvertTo(FloatTag(), hn::Load(IntTag(), in.members[t] + n));
-      store(hn::Sub(whole, load(dither.quads[t] + n)), out.quads[t] + n);
+      store(hn::Mul(whole, all(step)), out.quads[t] + n);
     }
   }
 }
@@ -150,16 +126,53 @@ HWY_INLINE int take_mean(Coefficients& values) {
   return hn::GetLane(first);
 }
 
-// Each pass takes all channels before the next starts, so that loads do not wait for stores.
-HWY_INLINE void analyse(const Planes& pixels, const Basis& basis, const Planes& dither, Channels& out) {
-  Planes halfway;
-  for (int c = 0; c < kChannels; ++c) analyse_across(pixels[c], basis, halfway[c]);
-  for (int c = 0; c < kChannels; ++c) analyse_down(halfway[c], basis, dither[c], out[c]);
+// Returns whether any is too large for the codes.
+HWY_INLINE bool to_steps(const Planes& frequencies, int notch, Channels& out) {
+  const Floats shortening = all(shortening_at(notch));
+  auto any = hn::Zero(IntTag());
+  for (int c = 0; c < kChannels; ++c) {
+#pragma GCC unroll 8
+    for (int t = 0; t < kPatchQuads; ++t) {
+      for (size_t n = 0; n < kQuadPixels; n += kLanes) {
+        const auto steps = hn::NearestInt(hn::Mul(load(frequencies[c].quads[t] + n), shortening));
+        hn::Store(steps, IntTag(), out[c].members[t] + n);
+        any = hn::Or(any, hn::Abs(steps));
+      }
+    }
+  }
+  return !hn::AllTrue(IntTag(), hn::Lt(any, hn::Set(IntTag(), 1 << (kCodedBits - 1))));
 }
 
-HWY_INLINE void synthesise(const Channels& in, const Basis& basis, const Planes& dither, Planes& pixels) {
+// Leaves each with kCodedBits bits, its sign included.
+inline void take_highs(Channels& channels, Channels& highs) {
+  for (int n = 0; n < kChannels * kMembers; ++n) {
+    for (int group = 0; group < kGroups; ++group) {
+      int32_t& value = channels[n / kMembers].members[n % kMembers][group];
+      const int32_t high = (value + (1 << (kCodedBits - 1))) >> kCodedBits;
+      highs[n / kMembers].members[n % kMembers][group] = high;
+      value -= high << kCodedBits;
+    }
+  }
+}
+
+inline void add_highs(const Channels& highs, Channels& channels) {
+  for (int n = 0; n < kChannels * kMembers; ++n) {
+    const int c = n / kMembers, m = n % kMembers;
+    for (int group = 0; group < kGroups; ++group)
+      channels[c].members[m][group] += highs[c].members[m][group] << kCodedBits;
+  }
+}
+
+// Each pass takes all channels before the next starts, so that loads do not wait for stores.
+HWY_INLINE void analyse(const Planes& pixels, const Basis& basis, Planes& frequencies) {
   Planes halfway;
-  for (int c = 0; c < kChannels; ++c) without_dither(in[c], dither[c], pixels[c]);
+  for (int c = 0; c < kChannels; ++c) analyse_across(pixels[c], basis, halfway[c]);
+  for (int c = 0; c < kChannels; ++c) analyse_down(halfway[c], basis, frequencies[c]);
+}
+
+HWY_INLINE void synthesise(const Channels& in, const Basis& basis, int notch, Planes& pixels) {
+  Planes halfway;
+  for (int c = 0; c < kChannels; ++c) from_steps(in[c], 1 / shortening_at(notch), pixels[c]);
   for (int c = 0; c < kChannels; ++c) synthesise_down(pixels[c], basis, halfway[c]);
   for (int c = 0; c < kChannels; ++c) synthesise_across(halfway[c], basis, pixels[c]);
 }

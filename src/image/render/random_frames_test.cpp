@@ -10,6 +10,7 @@
 #include "common/tiles/coded_level.h"
 #include "common/tiles/tile_chooser.h"
 #include "common/tiles/tile_set.h"
+#include "common/view/margin.h"
 #include "common/volume/far_places.h"
 #include "image/render/test_picture.h"
 
@@ -280,7 +281,7 @@ struct Kind {
 
 // Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
 void check_random_frames(const Kind& kind) {
-  constexpr double kMostError = 0.3 + kMostTileBias;
+  constexpr double kMostError = kCasterMargin + kTileMargin;
   const uint64_t seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
   int64_t pixels = 0, unjudged = 0;
   for (int dataset = 0; dataset < 60; ++dataset) {
