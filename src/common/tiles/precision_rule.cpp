@@ -26,11 +26,15 @@ double width_between(const TransferPoint& a, const TransferPoint& b, Scale scale
   return std::isinf(ratio) ? std::log(b.value) - std::log(a.value) : std::log(ratio);
 }
 
-// The steepest that opacity * (colour - what lies behind) can be, times that width.
-double rise_between(const TransferPoint& a, const TransferPoint& b) {
-  double colour = 0;
-  for (int c = 0; c < 3; ++c) colour = std::max(colour, std::abs(a.colour[c] - b.colour[c]));
-  return std::abs(a.opacity - b.opacity) + std::max(a.opacity, b.opacity) * colour;
+// The steepest that opacity * (colour - what lies behind) can be as it leaves `a` for `b`, times that width.
+double rise_from(const TransferPoint& a, const TransferPoint& b) {
+  double steepest = 0;
+  for (int c = 0; c < 3; ++c) {
+    const double thickening = b.opacity - a.opacity;
+    const double over_black = thickening * a.colour[c] + a.opacity * (b.colour[c] - a.colour[c]);
+    steepest = std::max({steepest, std::abs(over_black), std::abs(over_black - thickening)});
+  }
+  return steepest;
 }
 
 }  // namespace
@@ -63,7 +67,8 @@ PrecisionRule::PrecisionRule(const Transfer& transfer, double diagonal) {
   for (size_t n = 1; n < points.size(); ++n) {
     const TransferPoint &a = points[n - 1], &b = points[n];
     const double width = width_between(a, b, transfer.scale);
-    const double change = rise_between(a, b) * reach(std::min(a.opacity, b.opacity));
+    // A convex function over a straight one is largest at an end.
+    const double change = std::max(rise_from(a, b) * reach(a.opacity), rise_from(b, a) * reach(b.opacity));
     const double error = width * std::min((1 - kLargestError) * kTileMargin / 255 / change, 0.5);
     const Tolerance tolerance = transfer.scale == Scale::log
                                     ? Tolerance{error * a.value, error}

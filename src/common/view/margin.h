@@ -6,7 +6,7 @@ namespace dlvr {
 
 constexpr double kCasterMargin = 0.3;
 // For the bits of voxels that are left unread.
-constexpr double kTileMargin = 0.06;
+constexpr double kTileMargin = 0.08;
 // For layers that are skipped behind opaque ones, and for the gateway's own rounding.
 constexpr double kBlendingMargin = 0.03;
 

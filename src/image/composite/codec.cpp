@@ -38,6 +38,11 @@ HWY_INLINE float notches_in(float factor) {
 // A patch's first try has so many notches more than the last patches would suggest, and each of those counts so much.
 constexpr float kSpareNotches = 1.5F, kWeightOfLastPatch = 0.3F;
 
+HWY_INLINE void from_steps(const Channels& steps, const Basis& basis, int notch, Planes& planes) {
+  transform::synthesise(steps, basis, notch, planes);
+  tints::clear_faintest(notch, planes[0]);
+}
+
 // Some columns of a stripe.
 struct Columns {
   std::span<const PixelQuad> quads;
@@ -111,7 +116,7 @@ class BodyWriter {
     int& notch = preface.notch = std::clamp(static_cast<int>(usual + surprise_ + kSpareNotches), 0, kLastNotch);
     while (notch <= kLastNotch) {
       preface.has_highs = transform::to_steps(frequencies, notch, steps);
-      transform::synthesise(steps, basis_, notch, planes);
+      from_steps(steps, basis_, notch, planes);
       const float excess = limits.excess(planes, preface.base, axes_), lacking = notches_in(excess);
       if (excess <= 1) {
         const float needed = static_cast<float>(notch) + std::max<float>(lacking, -kNotchesPerHalving);
@@ -193,7 +198,7 @@ HWY_NOINLINE void read_body(const PackedStripe& stripe, std::span<PixelQuad> can
     }
     parts[0][0].members[0][0] = preface.mean_root;
     if (preface.has_highs) transform::add_highs(parts[1], parts[0]);
-    transform::synthesise(parts[0], functions, preface.notch, planes);
+    from_steps(parts[0], functions, preface.notch, planes);
     tints::blend(planes, preface.base, axes, shown);
   }
 }

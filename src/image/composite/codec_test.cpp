@@ -137,8 +137,11 @@ TEST_P(CodecTest, AnyAllowanceIsKept) {
   }
 }
 
+// Without a share, no step is short enough for a nearly clear pixel.
 TEST_P(CodecTest, PatchesWithNoShareAreExactAmongPackedOnes) {
-  const Stripe noise = paint(64, [&](int) { return Tint{{uniform(), uniform(), uniform()}, uniform()}; });
+  const Stripe noise = paint(64, [&](int pixel) {
+    return Tint{{uniform(), uniform(), uniform()}, pixel % 128 == 0 ? 1e-9F : uniform()};
+  });
   Allowance allowance{kShare, {}};
   for (int column = 0; column < 64; ++column) allowance.shares.push_back(column / 4 % 3 == 1 ? 0 : 1);
   std::string packed;
@@ -177,6 +180,21 @@ TEST_P(CodecTest, ClearPixelsBesideOpaqueOnesStayClearThroughManyLayers) {
   const Stripe posts = paint(4, [](int pixel) { return Tint{{1, 1, 1}, pixel % 37 == 0 ? 1.F : 0}; });
   const std::vector<double> errors = errors_of(std::vector(20'000, posts), packing_);
   for (size_t n = 0; n < errors.size(); ++n) ASSERT_LT(errors[n], n / 6 % 37 == 0 ? kShare : 0.05);
+}
+
+// Boxes beside a ray can have any shares between them, as when a whole volume lies in one patch.
+TEST_P(CodecTest, ClearPixelsStayExactlyClearWhateverTheShare) {
+  for (int round = 0; round < 2000; ++round) {
+    const float alpha = std::pow(uniform(), 4.F);
+    const Stripe dots = paint(4, [&](int) { return Tint{{uniform(), uniform(), 1}, uniform() < 0.3F ? alpha : 0}; });
+    std::vector<PixelQuad> canvas(dots.quads.size());
+    unpack(pack(dots, packing_, uniform()), canvas);
+    for (size_t n = 0; n < canvas.size() * kQuadPixels; ++n) {
+      const size_t quad = n / kQuadPixels, pixel = n % kQuadPixels;
+      if (dots.quads[quad].alpha[pixel] > 0) continue;
+      ASSERT_LT(std::abs(canvas[quad].alpha[pixel]) + std::abs(canvas[quad].red[pixel]), 1e-14) << round;
+    }
+  }
 }
 
 TEST_P(CodecTest, PatchesAfterAClearGapLandInTheirColumns) {

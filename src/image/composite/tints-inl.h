@@ -114,6 +114,17 @@ HWY_INLINE void turn(const ColourAxes axes, Planes& planes) {
   }
 }
 
+// It makes no jump, since the reader's roots can differ from the writer's in their last bits.
+HWY_INLINE void clear_faintest(int notch, Plane& roots) {
+  const Floats clear = all(2 * kClearSteps / shortening_at(notch));
+  for (float* quad : roots.quads) {
+    for (size_t n = 0; n < kQuadPixels; n += kLanes) {
+      const Floats root = load(quad + n);
+      store(hn::Max(hn::Min(hn::MulSub(root, all(2), clear), root), all(0)), quad + n);
+    }
+  }
+}
+
 // Fills in the premultiplied colour of the pixels of quad `t` from `n` on, and returns their alpha.
 HWY_INLINE Floats join(const Planes& planes, const Base& base, const ColourAxes& axes, size_t t, size_t n,
                        Floats (&light)[3]) {
