@@ -25,9 +25,10 @@ constexpr double kQuietSeconds = 0.7, kFailedSeconds = 2;
 // Of a brick's floats, what a view reads as coded tiles.
 constexpr double kShareRead = 0.3;
 
-// Haze, which is nowhere clear, is far smoother than surfaces.
-double bytes_per_pixel(const Transfer& transfer) {
-  return std::ranges::min(transfer.points, {}, &TransferPoint::opacity).opacity > 0 ? 0.55 : 1.9;
+// Haze, which is nowhere clear, is far smoother than surfaces. Rays that will be enlarged are packed more finely.
+double bytes_per_pixel(const View& view) {
+  const bool is_haze = std::ranges::min(view.transfer.points, {}, &TransferPoint::opacity).opacity > 0;
+  return (is_haze ? 0.63 : 2.2) * (view.fewer_rays ? 1.3 : 1);
 }
 
 double fraction_from(uint64_t number) { return static_cast<double>(scramble(number) >> 11) * 0x1p-53; }
@@ -165,7 +166,7 @@ double SimHolder::draw(Slice& slice) {
   const double part = static_cast<double>(std::popcount(slice.stripes)) / std::popcount(task.stripes);
   slice.effort = part * whole.effort * std::pow(kEffortSpread, 2 * fraction_from(job.frame << 20 | place) - 1);
   slice.packed =
-      Receipt{sizeof(Receipt) + static_cast<size_t>(part * whole.pixels * bytes_per_pixel(job.subject->view.transfer) *
+      Receipt{sizeof(Receipt) + static_cast<size_t>(part * whole.pixels * bytes_per_pixel(job.subject->view) *
                                                     (task.thrifty ? kThriftyShare : 1)),
               job.frame,
               job.subject->timestep.timestep,
