@@ -55,42 +55,33 @@ Such a picture can hang on the last bit of a double, so the two renderers [share
 
 ## The bits that tiles leave out
 
-With `k` bits left out, a voxel is off by at most `δ = 2^(k−24)` of itself. The dither makes these errors uniform, unbiased and independent, whatever the data.
+With `k` bits left out, a voxel is off by at most `δ = 2^(k−24)` of itself.
 Between voxels of one sign, every interpolated value has the same bound. In a tile with both signs, it is `δ` times the largest magnitude.
 
 A pixel changes by the sum, over its steps, of the step's weight times the change in `g(v) = opacity(v) · (colour(v) − b)`, where `b` in 0..1 is what lies behind.
 Along any ray, the weights add up to at most the diagonal `D` over the unit length `u`, and the weights times the opacity to at most 1. So values of opacity `κ` can
-count for at most `W = 1 / (0.2 κ + 0.8 u / D)`. For each stretch between two points, with `K` the steepest slope of `g`, a tile keeps enough bits for both of these:
+count for at most `W = 1 / (0.2 κ + 0.8 u / D)`. With `K` the steepest that `g` can be at a value, a tile keeps enough bits to hold `δ K W` to 0.08 of a level
+on every stretch that it reaches. `K` is convex and `1 / W` is straight between two points, so only the ends of a stretch need checking.
 
-| part of the error | at most | limit, in 8-bit levels |
-|---|---|---|
-| Noise, where `ℓ` is 1.2 voxel edges | a standard deviation of `δ K √(W ℓ / 3u)` | 0.03 |
-| Bias, at a corner where the slope changes by `J` | `δ J W / 4`, or `δ K W / 8` at a power of two | 0.15 |
-
-The noise raises that of partial images from 0.130 to 0.133. The bias is reached only by a ray that stays within `δ` of a corner for the
-whole diagonal, as in a plateau at the foot of a ramp. A stretch narrower than `2δ` forces more bits, so a sharp edge is read exactly. No data stays no data at every depth.
+That holds even if all of a ray's voxels are rounded the same way, and makes no use of the tiles' dither.
+A stretch narrower than `2δ` forces more bits, so a sharp edge is read exactly. No data stays no data at every depth.
 `tile_chooser_test.cpp` holds pictures against the reference on signed data, sharp edges, plateaus and no data.
 
 Real errors are far below the bound, so a frame's pixels can differ by a rounding step with what a holder has in memory.
 
 ## Partial images, and the sum
 
-A frame may be 1 level (of 255) from the reference. The ray caster has 0.3 of that, and all of a ray's partial images together
-have 0.7. Steps grow with the square root of a pixel's alpha, which keeps the summed error the same for any number of layers.
-Each partial image has its own dither, so the layers' errors are unbiased and independent, even where the layers are identical.
+The ray caster has 0.3 of a level, the tiles 0.08, and blending 0.03. All of a ray's partial images together have the other 0.59.
+With fewer rays, the gateway enlarges their blend (`ray_image.cpp`) with weights whose magnitudes sum to at most 1.5625. A ray may then be off by 0.64, which leaves packing 0.23.
 
-`precision_test.cpp` searches all stacks of alphas and colours, and finds a standard deviation of at most 0.13. The error is a sum of
-independent uniform ones, so its tails are no heavier than a normal distribution's. **The margin is therefore kept with very high
-probability, not with certainty**, for one layer as for many:
+- **Shares.** A holder does not know how many layers a pixel has. Its box's share `w` is nine tenths its part of the way of some nearby rays through the volume, and one tenth `1/N`, where no ray meets over `N` blocks.
+  All holders measure the same rays, and a picture's boxes are disjoint, so the shares of those that a ray meets sum to at most 1.
+- **Limits.** Count errors in packing's margin, and let `V(r) = √(0.25 + 0.75 r)`. A layer of alpha `α` may be off by the least of `V(r + w) − (1 − α) V(r)` over all `r ≥ 0`.
+  If the layers behind it have shares of `r` and are off by at most `V(r)`, the stack is then off by at most `V(r + w)`. And `V(1) = 1`. A fiftieth of the margin is kept out of this, and goes by shares alone, for nearly clear pixels.
+- **Clear pixels** must stay exactly clear, since any number of boxes can lie beside a ray and in its patch. The smallest roots are unpacked as 0.
+- **The check.** The holder unpacks each patch, and shortens its steps until every pixel passes over black and over white. A patch that never passes is sent as floats.
 
-| if the ray caster is off by | the chance that a channel is off by 2, in the worst stack |
-|---|---|
-| 0.45: its whole share, and the worst bias of tiles | 1 in 10⁶ |
-| 0.3, its whole share | 1 in 10⁹ |
-| 0.1, as when it stops an opaque ray | 1 in 10¹³ |
+What lies behind a layer can itself be out of range by its error. That adds under 0.003 of a level, which is part of blending's share.
 
-The worst packing error in any pixel of `partial_images_bench`'s frames was 0.60.
-
-With fewer rays, partial images have a pixel for each ray, and the gateway enlarges their blend (`ray_image.cpp`). The squares of
-the filter's weights sum to at most 1, so it never adds to packing's independent errors. Their magnitudes sum to at most 1.5625, so the ray
-caster's 0.3 can become 0.47, and 0.45 can become 0.70. That needs 16 neighbouring rays that are all off by the most, each with its weight's sign.
+The ray caster's 0.3 is the one part that rests on tests and measurement as well as on bounds.
+Up to release 0.4.0, tiles and partial images relied on dither, and [kept the margin only by chance](bugs/margin-kept-by-chance.md).

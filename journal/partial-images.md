@@ -1,7 +1,7 @@
 # Packing partial images
 
 The first four sections are about version 3. [Version 4](#version-4-fewer-bytes-for-narrow-links) replaced its predictor and its
-entropy code.
+entropy code. [Version 5](bugs/margin-kept-by-chance.md) replaced the dither by a check of every pixel.
 
 ## The problem
 
@@ -121,7 +121,7 @@ Smaller choices, all modelled:
 
 Version 3's error was uniform, so one or two layers could never pass the margin. After a transform it is nearly normal, and the bound is
 one of chance at every depth. So the worst standard deviation went down from 0.16 to 0.13, which costs an estimated 4% of the bytes. The shape of
-the steps came from a search with the recursion that is now `precision_test.cpp`. Over 3·10⁹ channels of opaque white, the deviation was 0.121,
+the steps came from a search with a recursion over all stacks of layers. Over 3·10⁹ channels of opaque white, the deviation was 0.121,
 15 passed 0.7, and the worst was 0.78. A bound that is certain would need steps shorter by about the root of the number of layers.
 
 In return nothing depends on the number of layers any more, so tasks do not state it.

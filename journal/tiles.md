@@ -23,9 +23,11 @@ tile chooses its own number.
 
 ## How many bits
 
+The rule chosen here was later [replaced by a certain bound](bugs/margin-kept-by-chance.md).
+
 The first sketch was a purely statistical rule: dither every voxel, and keep six deviations of the sum along a ray inside the margin. Working through it showed a hole. At a corner
 of the transfer function, such as the foot of a ramp, a mean-zero error in the value gives a *one-sided* error in opacity, and that adds up linearly. It is no rare case: simulations have
-density floors, and users put the first point on them. [The rule](error-budget.md#the-bits-that-tiles-leave-out) therefore bounds bias and noise apart. It wins bits back where the transfer
+density floors, and users put the first point on them. The rule therefore bounded bias and noise apart. It won bits back where the transfer
 function is opaque, since a ray cannot stay there for long.
 
 | option | mantissa bits for the steeper shells at 1024³ (by hand) | why not |
