@@ -107,9 +107,8 @@ TEST_P(CodecTest, AFewLayersOfAnythingStayWithinTheShare) {
 // The worst case: every layer rounds the same values, and they are as unlike the background as can be.
 TEST_P(CodecTest, IdenticalFaintLayersDoNotPileUpErrors) {
   for (const int count : {10, 46, 190, 3000}) {
-    const Stripe fog = paint(4, [&](int pixel) {
-      return Tint{{1, 0, uniform()}, -std::expm1(-std::pow(1.12F, pixel - 110.F) / count)};
-    });
+    const Stripe fog = paint(
+        4, [&](int pixel) { return Tint{{1, 0, uniform()}, -std::expm1(-std::pow(1.12F, pixel - 110.F) / count)}; });
     for (const float levels : {kShare, float{packing_margin(true)}})
       EXPECT_LT(std::ranges::max(errors_of(std::vector(count, fog), packing_, levels)), levels) << count << " layers";
   }
@@ -139,9 +138,8 @@ TEST_P(CodecTest, AnyAllowanceIsKept) {
 
 // Without a share, no step is short enough for a nearly clear pixel.
 TEST_P(CodecTest, PatchesWithNoShareAreExactAmongPackedOnes) {
-  const Stripe noise = paint(64, [&](int pixel) {
-    return Tint{{uniform(), uniform(), uniform()}, pixel % 128 == 0 ? 1e-9F : uniform()};
-  });
+  const Stripe noise = paint(
+      64, [&](int pixel) { return Tint{{uniform(), uniform(), uniform()}, pixel % 128 == 0 ? 1e-9F : uniform()}; });
   Allowance allowance{kShare, {}};
   for (int column = 0; column < 64; ++column) allowance.shares.push_back(column / 4 % 3 == 1 ? 0 : 1);
   std::string packed;
@@ -159,11 +157,8 @@ TEST_P(CodecTest, ClearPixelsStayClearAndCostNothing) {
   EXPECT_EQ(pack({}, packing_), "");
   EXPECT_EQ(pack(paint(9, [](int) { return Tint{}; }), packing_), "");
   for (float share = 1; share > 0.01F; share *= 0.9F) {
-    const std::string packed = pack(paint(1000,
-                                          [](int pixel) {
-                                            return Tint{{1, 1, 1}, pixel == 777 ? 1.F : 0};
-                                          }),
-                                    packing_, share);
+    const std::string packed =
+        pack(paint(1000, [](int pixel) { return Tint{{1, 1, 1}, pixel == 777 ? 1.F : 0}; }), packing_, share);
     EXPECT_LT(packed.size(), 256);
     std::vector<PixelQuad> canvas(2000);
     unpack(packed, canvas);
@@ -199,9 +194,8 @@ TEST_P(CodecTest, ClearPixelsStayExactlyClearWhateverTheShare) {
 
 TEST_P(CodecTest, PatchesAfterAClearGapLandInTheirColumns) {
   for (int gap = 1; gap < 70; ++gap) {
-    const Stripe islands = paint(3 * gap + 7, [&](int pixel) {
-      return Tint{{1, 0.5, 0}, pixel / 32 % (gap + 1) == 1 ? 0.8F : 0};
-    });
+    const Stripe islands =
+        paint(3 * gap + 7, [&](int pixel) { return Tint{{1, 0.5, 0}, pixel / 32 % (gap + 1) == 1 ? 0.8F : 0}; });
     ASSERT_LT(std::ranges::max(errors_of({islands}, packing_)), kShare) << gap;
   }
 }
@@ -219,9 +213,8 @@ TEST_P(CodecTest, TheWidestNoisiestStripeFits) {
 TEST_P(CodecTest, TheStrongestEdgesFit) {
   for (const int period : {1, 4, 16, 32, 64}) {
     for (const float dark_alpha : {0.F, 1.F}) {
-      const Stripe edges = paint(8, [&](int pixel) {
-        return pixel / period % 2 ? Tint{{1, 1, 1}, 1} : Tint{{}, dark_alpha};
-      });
+      const Stripe edges =
+          paint(8, [&](int pixel) { return pixel / period % 2 ? Tint{{1, 1, 1}, 1} : Tint{{}, dark_alpha}; });
       EXPECT_LT(std::ranges::max(errors_of({edges}, packing_)), kShare) << period;
     }
   }

@@ -33,7 +33,8 @@ class PatchLimits {
         const Floats least =
             hn::IfThenElse(is_faint, hn::Mul(root, all(std::sqrt(part))), hn::NegMulAdd(open, opaque, all(if_opaque)));
         const Floats limit = hn::MulAdd(least, all((1 - kClearPart) * margin), all(kClearPart * margin * share));
-        const Floats weight = hn::Div(all(1), hn::Max(hn::NegMulAdd(root, all(kReadersRounding), limit), all(kNoError)));
+        const Floats weight =
+            hn::Div(all(1), hn::Max(hn::NegMulAdd(root, all(kReadersRounding), limit), all(kNoError)));
         const auto is_tinted = hn::Gt(load(quads[t].alpha + n), all(0));
         store(hn::IfThenElse(is_tinted, weight, all(1 / kNoError)), weights_.quads[t] + n);
         const Floats step = hn::Mul(weight, tint_step(hn::Mul(load(roots.quads[t] + n), all(1 / kStepsPerRoot))));

@@ -21,8 +21,8 @@ constexpr float kOpaqueLimit = 0.5F;
 // This part of the margin is kept out of the above, and goes by shares alone. It is for nearly clear pixels.
 constexpr float kClearPart = 0.02F;
 
-// Any number of boxes can lie in a pixel's patch and beside its ray, so a clear pixel must stay exactly clear. For that,
-// a root of up to so many steps is unpacked as 0.
+// Any number of boxes can lie in a pixel's patch and beside its ray, so a clear pixel must stay exactly clear. For
+// that, a root of up to so many steps is unpacked as 0.
 constexpr float kClearSteps = 1.25F;
 
 // With the longest steps.
