@@ -36,13 +36,13 @@ double Allowances::share_of_ray(int x, int y) const {
   return kEvenPart * even_share_ + (1 - kEvenPart) * (own.to - own.from) / (whole.to - whole.from);
 }
 
-Allowance Allowances::of(const Stripe& stripe) const {
+StripeAllowance Allowances::of(const Stripe& stripe) const {
   const int row = stripe.index * kStripeRows + kStripeRows / 2, top = row - row % kMeasuredPitch;
   const auto measure = [&](int column) {
     const int x = column / kColumnsApart * kMeasuredPitch;
     return std::lerp(share_of_ray(x, top), share_of_ray(x, top + kMeasuredPitch), 1.0 * (row - top) / kMeasuredPitch);
   };
-  Allowance allowance{static_cast<float>(levels_), std::vector<float>(stripe.quads.size() / kQuadsPerColumn)};
+  StripeAllowance allowance{static_cast<float>(levels_), std::vector<float>(stripe.quads.size() / kQuadsPerColumn)};
   int column = stripe.first_column;
   double left = 0, right = measure(column);
   for (float& share : allowance.shares) {

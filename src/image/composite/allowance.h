@@ -10,7 +10,7 @@
 namespace dlvr {
 
 // If the shares of a pixel's layers sum to at most 1, packing them all moves it by at most `levels`.
-struct Allowance {
+struct StripeAllowance {
   float levels = 0;
   std::vector<float> shares;  // For each column of the stripe.
 };
@@ -22,7 +22,7 @@ class Allowances {
   Allowances(const Geometry& geometry, const View& view, const IndexBox& blocks)
       : Allowances(NearZero(geometry, view), blocks) {}
 
-  Allowance of(const Stripe& stripe) const;
+  StripeAllowance of(const Stripe& stripe) const;
 
  private:
   Allowances(const NearZero& near, const IndexBox& blocks);

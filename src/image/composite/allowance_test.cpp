@@ -39,7 +39,7 @@ TEST(Allowances, OfTheBoxesThatARayMeetsSumToAtMostOne) {
     const Stripe stripe{round % 6, round % 4, std::vector<PixelQuad>(12 * kQuadsPerColumn)};
     std::vector<double> sums(stripe.quads.size() * kQuadPixels);
     for (const IndexBox& box : boxes) {
-      const Allowance allowance = Allowances(geometry, view, box).of(stripe);
+      const StripeAllowance allowance = Allowances(geometry, view, box).of(stripe);
       ASSERT_FLOAT_EQ(allowance.levels, packing_margin(round % 5 == 0));
       ASSERT_GT(std::ranges::min(allowance.shares), 0);
       for (int n = 0; n < std::ssize(sums); ++n) {

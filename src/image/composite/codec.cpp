@@ -144,7 +144,7 @@ char* scratch(size_t bytes) {
   return room.data();
 }
 
-void pack(const Stripe& stripe, const Allowance& allowance, StripeHeader header, std::string& packed) {
+void pack(const Stripe& stripe, const StripeAllowance& allowance, StripeHeader header, std::string& packed) {
   const Columns all{stripe.quads, allowance.shares, allowance.levels / 255};
   size_t first = 0, end = all.size();
   while (first < end && all.is_clear(first)) ++first;
@@ -217,7 +217,7 @@ namespace dlvr {
 HWY_EXPORT(pack);
 HWY_EXPORT(unpack);
 
-void pack_stripe(const Stripe& stripe, Packing packing, const Allowance& allowance, std::string& packed) {
+void pack_stripe(const Stripe& stripe, Packing packing, const StripeAllowance& allowance, std::string& packed) {
   DLVR_CHECK(allowance.shares.size() * kQuadsPerColumn == stripe.quads.size());
   StripeHeader header{kStripeFormatVersion};
   header.index = stripe.index;

@@ -14,6 +14,6 @@ enum class Packing : uint8_t {
 };
 
 // Appends one stripe to `packed`. Packed stripes may be joined in any order. A clear stripe appends nothing.
-void pack_stripe(const Stripe& stripe, Packing packing, const Allowance& allowance, std::string& packed);
+void pack_stripe(const Stripe& stripe, Packing packing, const StripeAllowance& allowance, std::string& packed);
 
 }  // namespace dlvr

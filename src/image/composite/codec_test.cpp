@@ -140,7 +140,7 @@ TEST_P(CodecTest, AnyAllowanceIsKept) {
 TEST_P(CodecTest, PatchesWithNoShareAreExactAmongPackedOnes) {
   const Stripe noise = paint(
       64, [&](int pixel) { return Tint{{uniform(), uniform(), uniform()}, pixel % 128 == 0 ? 1e-9F : uniform()}; });
-  Allowance allowance{kShare, {}};
+  StripeAllowance allowance{kShare, {}};
   for (int column = 0; column < 64; ++column) allowance.shares.push_back(column / 4 % 3 == 1 ? 0 : 1);
   std::string packed;
   pack_stripe(noise, packing_, allowance, packed);
