@@ -67,7 +67,7 @@ def _counted_from_their_dates(volumes: list[Volume]) -> list[Volume]:
     return [it.dated(time, volumes[0].time_units) for it, time in zip(volumes, times, strict=True)]
 
 
-def _on_one_clock(volumes: list[Volume], stated: Json) -> list[Volume]:
+def _on_one_clock(volumes: list[Volume], stated: Json, earlier_times: Callable[[], Sequence[float]]) -> list[Volume]:
     """Times from other dates are brought to the first's. Those from no stated start count only if they carry on."""
     units = volumes[0].time_units if volumes else ""
     recounted = [counted_like(it.time, it.time_units, units) if it.time is not None else None for it in volumes]
@@ -76,6 +76,8 @@ def _on_one_clock(volumes: list[Volume], stated: Json) -> list[Volume]:
     differ = len(set(times)) == len(volumes) and len({it.source.date for it in volumes}) == 1
     agree = differ and (times == sorted(times) or not all(it.may_count_from_own_start for it in volumes))
     is_placeholder = times == [0] and volumes[0].is_only_moment
+    if any(it.may_count_from_own_start and it.source.date for it in volumes) and (earlier := set(earlier_times())):
+        agree = agree and not earlier.isdisjoint(times)  # A dataset keeps no date, so only a repeated load fits.
     if agree and not is_placeholder and "times" not in stated:
         return volumes
     return [it.dated(None, "") if it.may_count_from_own_start else it for it in volumes]
@@ -92,7 +94,7 @@ def as_volumes(
     if stated.get("origin") is not None:
         place["origin"] = 0, 0, 0  # So that none is looked for. The true one follows, with its units.
     volumes = [(it if isinstance(it, Volume) else Volume(it, **place)).restated(stated) for it in timesteps]
-    volumes = _on_one_clock(_counted_from_their_dates(volumes), stated)
+    volumes = _on_one_clock(_counted_from_their_dates(volumes), stated, earlier_times)
     times = [volume.time for volume in volumes if volume.time is not None]
     units = {respelled(volume.time_units): volume.time_units for volume in volumes}.values()
     if len(times) == len(volumes) and len(units) > 1 and "times" not in stated:

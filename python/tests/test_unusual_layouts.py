@@ -404,6 +404,34 @@ def test_the_keyword_time_does_not_contradict_the_files_dates(tmp_path, own, tim
     assert [(it.path, it.time) for it in volumes] == list(zip(map(str, files), times, strict=True))
 
 
+def test_seconds_of_another_day_are_no_times_of_the_dataset(tmp_path):
+    file = write_fits(tmp_path / "a.fits", RAMP[None], [*SPACE, ("UTC", 4000)], **{"DATE-OBS": "2023-02-25"})
+    times = [as_volumes([open_volume(file)], {}, earlier.copy)[0].time for earlier in ([], [4000], [600])]
+    assert times == [4000, 4000, None]
+
+
+@pytest.mark.parametrize("beside", [np.arange(8, dtype="f4") / 10, np.random.default_rng(0).random((8, 8, 8))])
+def test_carpets_own_attributes_outrank_arrays_named_x_y_and_z(tmp_path, beside):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        rho = file.create_dataset("rho", data=np.ones((8, 8, 8)))
+        rho.attrs.update(origin=[1.0, 2, 3], delta=[0.1] * 3, iorigin=[0, 0, 0])
+        file.update({name: n + beside for n, name in enumerate("xyz", 1)})
+        assert Volume(rho).origin == [0.95, 1.95, 2.95]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may as well count from the start of the run")
+def test_the_keyword_time_counts_from_its_files_date(tmp_path):
+    files = [write_fits(tmp_path / f"{n}.fits", RAMP, [], TIME=600 + 300 * n, MJDREF=60000 + n) for n in (0, 1)]
+    assert [it.time for it in as_volumes(list(map(open_volume, files)), {})] == [600, 87300]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an array with no name matches any")
+def test_errors_do_not_follow_the_primary_array(tmp_path):
+    fits.HDUList([fits.PrimaryHDU(RAMP), fits.ImageHDU(RAMP, name="ERR")]).writeto(tmp_path / "a.fits")
+    with pytest.raises(BadVolume, match="one field"):
+        dataset_of(*(open_volume(tmp_path / "a.fits", name) for name in ("0", "ERR")))
+
+
 def test_extensions_name_fields_where_btype_does_not(tmp_path):
     def cubes(*names, **marks):
         units = [fits.ImageHDU(RAMP, fits.Header(marks), name) for name in names]
@@ -412,7 +440,9 @@ def test_extensions_name_fields_where_btype_does_not(tmp_path):
 
     for earlier, later in ("CUBE1", "CUBE2"), ("T=0.5", "T=1"):
         assert dataset_of(*cubes(earlier), *cubes(later))["timesteps"] == 2
-    for volumes in cubes("SCI", "ERR", BTYPE="Intensity"), [*cubes("DENSITY"), *cubes("PRESSURE")]:
+    assert dataset_of(*cubes("FE52"), cubes("ERR", "FE52")[1])["timesteps"] == 2
+    lone = [*cubes("DENSITY"), *cubes("PRESSURE")], [*cubes("NI56"), *cubes("NI57")]
+    for volumes in cubes("SCI", "ERR", BTYPE="Intensity"), *lone:
         with pytest.raises(BadVolume, match="one field"):
             dataset_of(*volumes)
 

@@ -39,7 +39,7 @@ def interpret(variable: Variable, order: str | None) -> Described:
         for convention in _auxiliary_coordinates, _array_of_times, _open_pmd, _ome:
             convention(variable, found)
         fields = []
-        if not any(axis.extent for axis in found.axes[-3:]):
+        if not any(axis.extent for axis in found.axes[-3:]) and not _is_carpets(variable):
             found.own_roles = [axis.role for axis in found.axes]
             fields = _coordinate_arrays(variable, found, order)
         _carpet(variable, found, order)
@@ -270,6 +270,10 @@ def _open_pmd(variable: Variable, found: Described) -> None:
         found.irregularity = grid.CURVED
 
 
+def _is_carpets(variable: Variable) -> bool:
+    return all(np.size(variable.attributes.get(name, [])) == 3 for name in ("origin", "delta", "iorigin"))
+
+
 def _carpet(variable: Variable, found: Described, order: str | None) -> None:
     """The Einstein Toolkit's `origin`, which is the first point, and `delta`. Both are x, y, z.
 
@@ -281,10 +285,10 @@ def _carpet(variable: Variable, found: Described, order: str | None) -> None:
     if not len(origin) == len(delta) == len(axes) == 3:
         return
     found.former_descents = [False] * (len(found.axes) - 3) + [bool(step < 0) for step in delta[::-1]]
-    sizes, is_carpets = [found.shape[number] for number in numbers], "iorigin" in variable.attributes
+    sizes = [found.shape[number] for number in numbers]
     for axis, size, role in zip(axes, sizes, order or grid.order_of(axes, sizes) or "", strict=False):
         first, step = (float(each["xyz".index(role)]) for each in (origin, delta))
-        axis.role = axis.role or role * is_carpets
+        axis.role = axis.role or role * _is_carpets(variable)
         if not (own := axis.extent):
             axis.extent = Extent(first - step / 2, step)
         elif own.is_counter and own.step:

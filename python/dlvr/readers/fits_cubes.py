@@ -220,13 +220,13 @@ def _find_time(found: Described, header: Any) -> None:
 
 
 def _keep_telling_groups(cubes: list[Described]) -> None:
-    """An extension's name tells its field where BTYPE does not. Numbers in that of a file's only cube count files."""
+    """An extension's name tells its field where BTYPE does not. The number in CUBE2 or T=0.5 tells none."""
     fields = [cube.field for cube in cubes]
     for cube in cubes:
         if cube.field and fields.count(cube.field) == 1:
             cube.group = ""
-        elif len(cubes) == 1:
-            cube.group = re.sub(r"[-+]?[\d.]+(E[-+]?\d+)?", "0", cube.group)
+        else:
+            cube.group = re.sub(r"^(CUBE[_ ]?|(?:T|TIME) ?= ?)[-+]?[\d.]+(E[-+]?\d+)?", r"\g<1>0", cube.group)
 
 
 def read_fits(path: Path) -> dict[str, Described]:
