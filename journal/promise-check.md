@@ -1,106 +1,110 @@
 # Checking every promise under faults
 
-Do the promises hold with default settings, while nodes of every role fail under load? Until now the cluster tests had turned frame sharing off.
+Do the promises hold with default settings, while nodes of every role fail under load? A model that wrote none of the fixes checked 0.5.0 from outside.
 
-**No run had a wrong pixel, a wrong number or a lost block.** Two faults were found and fixed. Holes and late refusals remain.
+**No run had a wrong pixel, a wrong number, a lost block or a late final frame.** Of 312 promises, **206 held, 9 broke and 97 were not checked**.
+The breaches are a few holes and late refusals, refusals and old lists at a gateway without its catalog, and three smaller ones.
 
 ## Method
 
-The brief, the contract and the manual make 236 promises that can be checked from outside. A recorder, written apart from the system and not kept in this repository, notes all that clients send and get. A checker then holds the record against each promise.
+The promises are those of the brief, the contract and the manual of 0.4.0, numbered by section. Where the manual is laxer, the brief and the contract count.
+A recorder, which is not kept in this repository, notes all that clients send and get, and a checker holds that record against the promises.
 
 | | |
 |---|---|
-| cluster | 12 holders slowed 3 to 60 times, 3 gateways and 5 catalog members. Four holders are part-time, and four have no open port. Only the log level is not the default. Two runs also shortened the scrub, the grace period and the orphans' age, and flipped bits. |
-| clients | POSTs and drags; crowds of 8 to 20 on one view, who join late, leave, move on, differ in one key or lose their token; idle sharpening; reductions; uploads, derivations and deletions under recurring names; reads; `dlvr render` |
-| faults | Nodes killed, paused, cut off, slowed, wiped or rolled back, two at a time; a group, the catalog or everything at once; the catalog wiped; owners' pauses and limits; a night without the part-time holders |
-| truth | A separate ray caster in double precision, on 48 random pixels of each frame. Its cuts, surfaces, second fields and transparency were written from the manual alone. NumPy for reductions and derived fields, holders' logs for events, and their disks for copies. |
-| the checker's own test | It catches each of 42 breaches that are forged into a record. The direct probes of owners' limits and of recovery have no forgery, nor do the checks of a night's repairs, `dlvr render`, or the recent pictures' reuse and memory. |
+| cluster | 10 holders slowed 2 to 6 times, 3 gateways and 5 catalog members, for 60 s of load a run. Only the log level is not the default, except that `flips` shortens the scrub, the grace period and the orphans' age. |
+| clients | POSTs, drags and crowds on one view, with limits of 300 ms to 2 s; reductions, reads, racing uploads, appends, derivations, deletions and revocations |
+| faults | `holders`, `gateways`, `catalog` and `all` kill, pause, cut off, slow, wipe or roll back two nodes at a time. In `all`, three holders have no open port and two are part-time. `heavy` takes a group or many nodes at once. `operator` drains and retires, `owners` pauses and limits, `flips` flips bits, `restore` wipes or restores the catalog, and `links` stalls one gateway's link to it. |
+| truth | A separate ray caster in double precision, on 96 pixels of each frame; NumPy; holders' logs and disks. Cuts, surfaces, second fields and transparency under load were judged by `dlvr verify`, which is not independent of the project. |
+| probes | 51 direct probes of the API, loaders, clients and operators' commands, on small clusters. Figures were held against formulas. 768 random frames of odd datasets were checked in every pixel. |
 
-All ran on six cores that other work shared: they were 0% to 79% idle, and the recorder's worst lag was 18 to 258 ms. A case counts as *starved*, and not as broken,
-if that lag and the kernel's count of the nodes' waits for a core can explain it. That is generous, so these runs say less about time than about truth.
+| commit | runs, with their seeds | probes |
+|---|---|---|
+| `c32e5893` | `none` 51001, `links` 51002, 51012, 51013, `all` 51003, `restore` 51004, `heavy` 51005, `operator` 51006, `flips` 51007, `catalog` 51008, `holders` 51009, `gateways` 51010, `owners` 51011 | all |
+| `a36ad31a` | `gateways` 52001, `links` 52002, 52005 | |
+| `788e32e1` | `restore` 53001, `operator` 53002, `all` 53003, `links` 53004, `heavy` 53005, and `none` 53006 with holders slowed 10 to 60 times and limits from 100 ms | all |
+
+## Each promise
+
+*Held* means that the promise was exercised and no case broke it. Many promises have several clauses, and a probe tries the main ones, often once. A breach on any of the commits counts.
+
+| section | held under load | held in a probe | broke | not checked |
+|---|---|---|---|---|
+| **The brief:** frames are on time, true to their manifests and in order; detail follows importance; blocks are saved three times | B1–5 | | | |
+| **Time:** each request ends once and in time, or is refused at once; no holes without a fault; fair shares; the measured figures | T1, T2, T4, T7, T9 | | T3, T8 | T5, T6, T10, T11, T14–25 |
+| **Pictures:** pixels equal the reference; manifests and events are true; automatic cameras and styles | P1, P2, P6–11, P13, P14, P23 | P3–5, P18, P19, P21, P22, P24, P25 | P20 | P12, P16, P17 |
+| **Streams:** frames keep their order, previews come first, old work is cancelled | O1, O2, O4 | O3, O8 | | O5–7, O9 |
+| **Saving:** three synced copies, one winner of a race, exact reads, repair and scrubbing | S1, S3–5, S8, S12–14 | S2, S17, S18 | S7, S9, S10 | S6, S11, S15, S16, S19–22 |
+| **The catalog:** it survives two members' loss, and is rebuilt from holders or a back-up | K1, K2, K4, K5, K8, K9, K14, K16 | K3, K6, K10, K15, K17, K18, K20 | | K11–13, K19, K21 |
+| **Rights:** tokens, revocations that hold everywhere, keys between nodes | R3, R5, R6 | R1, R2, R4, R8, R10–12, R16, R18, R20 | R7 | R9, R13, R14, R17, R19 |
+| **Loading:** each format loads exactly, and what is ambiguous or unfinished is refused | L1, L12 | L2–11, L13, L15–29 | | L14, L30, L31 |
+| **Clients:** the command, Python and the viewer fail over and report truly | | C1–9, C17, C18, C20, C21 | | C10–15, C19, C22–29 |
+| **The API:** forms of refusal, limits, and calls that arrive late | A1, A6, A14, A16 | A3–5, A7–10, A12, A15, A17–20 | A2 | A11 |
+| **Operating:** starting, draining, retiring, keys, monitoring and formats | X9, X10 | X2–5, X7, X8, X11–15, X17, X21, X23–26, X28, X30 | | X1, X6, X18–20, X22, X27, X29 |
+| **Fewer rays:** their grid, the enlargement, `every_ray` and `allow_smaller` | Y1, Y2, Y4, Y5 | Y6, Y7 | | Y3 |
+| **Sharing:** equal requests are drawn once; idle holders borrow tiles | | H1, H2 | | H3–7 |
+| **Figures:** cuts, lit surfaces, a second field's colours, transparency | | G1, G2, G4, G6–11 | | G3, G5, G12 |
+| **Numbers:** values, boxes, statistics and histograms are exact, and omit no block in silence | N2, N5, N11, N12 | N1, N4, N6–10, N13, N14, N17 | | N3, N15, N16, N18 |
+| **Projections** and oblique slices are exact | J1 | J2–4 | J5 | |
+| **Fields:** datasets beside each other, expressions and `derive` | F8 | F1–3, F5–7, F9 | | F4 |
+| **Lent machines:** part-time holders, and owners' pauses and limits | | M1, M4, M5, M7–11 | | M2, M3, M6 |
+| **Dialling out:** holders with no open port work through relays | D1 | D3 | | D2, D4, D5 |
+| **Upgrading** from 0.3.0 to 0.4.0 | | | | U1–9 |
+
+## What broke
+
+| promise | what happened |
+|---|---|
+| T3: a refusal comes within 200 ms | Seven took up to 1.7 s, all during or just after a fault of the catalog. The three over 1 s were 409s for requests with a limit of 10 s. |
+| T8: no holes without a fault | Two frames of surfaces with `every_ray` and limits of 300 and 500 ms, each in its load's first second. One had no block at all. |
+| S10: a saved block is drawable with two nodes lost | One such frame had holes while a holder was down. Also, 81 requests got a 409, `margins_differ`. That is by design: in each case, racing uploads of two volumes had both won blocks. |
+| A2: a 503 has only three causes. S7: a read gets one only with no live copy | A gateway without its catalog refuses with `from_memory` or `catalog_down`, after up to 8 s, and once did so for a saved block. A recovery refuses too, and so did an append while every holder restarted. The manual allows these, and the contract does not. |
+| S9: every gateway lists what is saved | Such a gateway gives old lists. They carry `Dlvr-From-Memory`, as did all 37 old ones in a probe. The runs on `c32e5893` did not record that header, so three old lists there are unjudged, one of them just after a cut. |
+| R7: a revocation takes about 4 s, and is `unsettled` only if half of the holders are away | Through such a gateway it takes up to 9 s. One was `unsettled`, and blamed a gateway and holders that were all up. 48 further tries did not repeat that. |
+| P20: the automatic scale is log for a skewed field | Noise that spans 9 or 12 decades gets a linear scale, as in 0.4.0. The same values, sorted, get a log scale. Probably the summaries overestimate the upper quartile. |
+| J5: a projection's first line has the `description` | It is in the first timestep's line, which follows the picture's parts. |
 
 ## Counts
 
-There were 24 runs of 40 to 100 s, with 10 seeds, on builds from `2ee9cbb9` to `a363e0f6`. They had 845 outages and 77 harmed disks, and gateways shared 6,740 frames.
+The 22 runs had 851 outages and 53 harmed disks.
 
-| check | cases | broken | starved |
+| check | cases | broken |
+|---|---|---|
+| Pixels equal the reference | 21,046 | 0 |
+| The order of detail; the order of frames | 21,070; 16,198 | 0; 0 |
+| A `timeout`'s work was sent; a `failure` was real | 582; 163 | 0; 0 |
+| Reads are exact; reductions equal NumPy's | 97,106; 2,481 | 0; 0 |
+| A series has every saved timestep | 1,059 | 0 |
+| A revoked token is refused; a deleted dataset is gone | 26,841; 159,822 | 0; 0 |
+| Saved blocks have three sound copies in three groups at the end | 71,920 | 0 |
+| Final frames are on time | 8,821 | 0 |
+| Refusals come within 200 ms | 3,798 | 7 |
+| No holes without a holder's fault: final frames; previews | 6,906; 9,612 | 2; 0 |
+| No holes with one or two holders lost or slowed: the same | 1,632; 2,279 | 1; 0 |
+
+The checker also flags fourth copies (476), the copies of racing uploads that saved nothing, and uploads that are refused without a catalog. The promises allow these, so they are not counted.
+
+## What this cannot tell
+
+- **Time.** The runs shared eight cores with each other and with the test suite. Those cores were 1% to 38% idle, and the recorder lagged by up to 80 ms. Nothing was forgiven for that, so a hole or a slightly late refusal may be the machine's.
+  Whether a refusal was needed, fair shares, and all figures of speed and quality could not be judged. Two more runs were discarded, because the machine's disk filled up.
+- **Scale and hardware.** There were no large fleets, narrow client links, true power cuts or read-only disks. K3 and K17 were tried by killing every process.
+- **Left out.** The viewer, the package's installation, hostile holders, and limits on memory. The upgrade from 0.3.0 was not run, but a dataset and a token of 0.4.0 survived one to 0.5.0.
+
+## Earlier checks
+
+These used a list of 236 promises, and 12 holders that were slowed 3 to 60 times, so their rates of holes do not compare with those above. None had a wrong pixel, a wrong number or a lost block.
+
+| commits | runs | held, broke, not checked | breaches |
 |---|---|---|---|
-| Pixels equal the reference | 27,762 | 0 | |
-| … with fewer rays; of repeated requests; of those, on a dataset made again | 13,817; 11,491; 2,451 | 0 | |
-| … with cuts; surfaces; a second field; transparency | 4,498; 3,589; 3,911; 1,967 | 0 | |
-| The order rule; the order of frames | 28,576; 19,852 | 0 | |
-| A revoked token gets no frame | 1,247 | 0 | |
-| Reductions equal NumPy's; have the same bits again | 3,048; 1,820 | 0 | |
-| Reads are exact; of derived blocks | 63,154; 1,073 | 0 | |
-| Three sound copies in three groups at the end | 46,293 | 0 | |
-| Final frames on time | 13,651 | 0 | 2 |
-| Refusals within 200 ms | 7,027 | 5 | 191 |
-| No holes without a holder's fault | 17,447 | 10 | 22 |
-| No holes with one or two holders lost or slowed | 8,504 | 59 | 4 |
+| `2ee9cbb9` to `a363e0f6` | 24, with 10 seeds | 114 touched, 122 not | Of 27,762 frames, 69 had holes, 10 of them with no fault. 129 shared timeouts ended up to 90 ms early, and 64 `failure` events blamed healthy holders for a `colour_by` field that lay apart. Five 409s took up to 1.3 s. Slow holders were missing from `…/holders`, one list was old, and three revocations took 4.5 s. |
+| `49f342a9` | 8, seed 7731 | 98, 15, 123 | 52 frames had holes, 12 of them with no fault and 19 for such a field, which also caused 155 `failure` events. Beside a derivation, a read and a repair outlasted 60 s. A 409 took 2.3 s. |
+| `078603f1` | seed 8842 | 105, 8, 123 | 15 frames had holes, 3 of them with no fault. Slow holders were missing from `…/holders`, and logged no order for three timeouts. Two refusals were late. In a recovery, two uploads got a 409, and an awaited holder went unnamed. |
 
-One run had AddressSanitizer in the gateway's sharing, scheduling, delivery, frames and reductions (25 files). It shared 732 frames, and reported nothing.
+The first check led to two fixes:
 
-## Fixed
+- **A wiped holder went unnoticed** for 73 s, since it could not join a round of audits until the slowest of its last had finished. Now a holder that connects leaves its round (`3953c227`).
+- **Deriving collapsed on slow holders,** as substitutes fetched their inputs from holders that were already busy (`ebf75a94`). For 36 blocks it took 46 s on an idle fleet, and beside three users it was refused after 51 s.
+  Substitutes after 30 s, not 3, gave 22 and 29 s. Asking a further source after 3 s, not 0.5, then gave 14 and 23 s.
 
-**A wiped holder went unnoticed** (`3953c227`). It lacked 258 copies for 73 s, while the status counted no block as short. Holders are audited in rounds, and one could not join a new round until the slowest of its last had finished.
-Now a holder that connects leaves its round. A report of damage still waits for the round's end.
-
-**Deriving collapsed on slow holders** (`ebf75a94`). After 3 s a cube was also given to a substitute, which fetched all its inputs from the busy holders, and asked a further one after 0.5 s. None of that work is cancelled.
-One derivation had not ended after 180 s, reads of voxels waited over 60 s, and repair stalled. That run has 51 of the 59 holed frames above. Its seed had none after the fix.
-
-| 36 blocks on 12 holders, one run each | slowed 30 to 120 times, idle | 25 to 100 times, beside three users |
-|---|---|---|
-| before | 46 s | a 503 after 51 s |
-| substitutes after 30 s | 22 s | 29 s |
-| and a further source after 3 s (chosen) | 14 s | 23 s |
-
-The cost is that a holder whose disk hangs holds a derivation up for 30 s. Beside a derivation on such a fleet, a read of voxels can still take 17 s.
-
-## Open
-
-| breach | how often | cause |
-|---|---|---|
-| An admitted frame has holes, with no holder at fault | 10 frames: 9 with `every_ray`, and 7 of surfaces. Seven of the 59 are of this kind too, and one suggested limit. A lone user on an idle cluster had holes in 1 of 5 admitted frames of surfaces, and in 0 of 47 of volumes. | Probably a low forecast for a new style, which shows only once a refusal would be late |
-| A shared picture's timeouts end up to about 90 ms too early | 129 events, in two runs | Probably a young stream's link is taken to be slower than it is |
-| A healthy holder gets a `failure` for a `colour_by` field that lies apart | 64 events | As the manual says, it cannot fetch that field from a holder with no open port, or while it has none itself |
-| A 409 takes 0.6 to 1.3 s | 5, with limits over 5 s | It waits for a catalog that has lost members. This was known. |
-| `…/holders` leaves out a live but slow holder | 5 | It did not answer within about a second. Under an owner's limit of 2 Mbit/s, orders reached it up to 2 s late, and one frame had a hole. |
-| A list lacks a dataset that another gateway had acknowledged | 1, 0.2 s after a cut | Probably answered from memory, which a list does not say |
-| A revocation takes 4.5 s, not under 4 | 3, in one outage of two gateways | Not traced |
-| `dlvr render` takes 3.5 and 4 s for a limit of 3 s | 2, on full cores | Not traced. The time includes starting the program. |
-| `dlvr fault slow NODE 1` does not end a slowdown at once | 8.5 s in a small case, and apparently 130 s in one run, where repair waited too | The throttle sleeps off what it charged at the old factor |
-
-## Wrong guesses
-
-- Sharing was expected to break first, as the least tested part. The faults were in repair and deriving, and showed only on the slowest holders.
-- The checker was wrong several times, and was corrected. It used 0.2.0's rule for timeouts, expected a projection of a box to have the whole volume's size, took a holder to be back before it listened,
-  looked for a throttled holder's orders for only a second, gave a derivation a time limit beside frames, and waited for no copies to be due while uploads went on. It now also wants `repair.current` before it calls a cluster calm.
-
-## Unchecked
-
-The runs touch 114 promises, though not every clause of each. The other 122 rest on the project's own tests:
-
-- Whether a refusal was needed, fair shares, the cancelling of work, slow client links, and more than 12 holders.
-- Levels 4 and 5, which no cluster keeps. Automatic styles and cameras, and other origins and spacings.
-- The viewer, with its rule for showing a sharper picture; the Python client; the loaders' formats.
-- True power cuts, full disks, back-ups, drains and upgrades; security between nodes, and most limits of the API.
-- Learning that a holder is part-time, changes of address, and an owner's limit on memory.
-
-## Repeated at `49f342a9`
-
-In eight runs with seed 7731, **98 promises held, 15 broke and 123 were unchecked**. No pixel or number was wrong, no block lost and no final frame late.
-
-- 52 frames had holes: 12 with no holder's fault, mostly of surfaces with `every_ray`, and 19 for a `colour_by` field lying apart at night.
-- That field also caused 155 `failure` events, and probably one reduction's declared gap.
-- Beside a derivation on the slowest holders, one read of voxels and one repair each outlasted 60 s.
-- Holders limited to 2 Mbit/s were twice missing from `…/holders`, and logged no order for 14 timeouts.
-- A 409 took 2.3 s during a catalog fault.
-
-## Repeated at `078603f1`
-
-With seed 8842, **105 promises held, 8 broke and 123 were unchecked**. No pixel or number was wrong, no block lost and no final frame late.
-
-- 15 frames had holes, 3 of them with no holder's fault. No `failure` named a healthy holder.
-- Slow holders were three times missing from `…/holders`, and logged no order for three timeouts.
-- Two refusals took 482 and 814 ms during catalog faults.
-- Just after a loss of the catalog, two uploads got 409 `not_recovered`, and `dlvr recover` awaited "a holder" without naming the absent one. The checker counts both as breaches. Neither was traced.
+Sharing of frames was expected to break first, as the least tested part, but the faults were in repair and deriving. That checker was itself wrong several times: it used an old rule for timeouts, for example, and took a holder to be back before it listened.
