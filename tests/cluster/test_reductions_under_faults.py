@@ -4,7 +4,7 @@ import http.client
 import json
 import subprocess
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
@@ -12,6 +12,7 @@ import pytest
 import dlvr
 from dlvr.reduction_call import _Call
 from harness import DLVR, pause_together, wait_for
+from uploads import status_of
 
 RANDOM = np.random.default_rng(5)
 FIELDS = {name: RANDOM.lognormal(0, 9, (2, 90, 100, 110)).astype(np.float32) for name in ("first", "second")}
@@ -176,6 +177,43 @@ def test_holders_that_restart_are_awaited_though_blocks_may_be_missing(start_clu
     found = client.statistics("ones", allow_missing=True)
     comeback.join()
     assert (found.count, found.missing_blocks) == (16**3, [])
+
+
+@pytest.mark.filterwarnings("ignore::dlvr.MissingBlocksWarning")
+def test_flaky_holders_that_lack_a_block_are_not_awaited_for_ever(start_cluster):
+    cluster = start_cluster(holders=3)
+    client = dlvr.Client.local(cluster.dir)
+    client.upload("ones", np.ones((16,) * 3), progress=False)
+    for holder in cluster.holders:
+        holder.kill()
+    for holder in cluster.holders:
+        holder.wipe()
+        holder.restart()
+    cluster.wait_until_serving()
+
+    def is_up(holder):
+        return any(entry["name"] == holder.id and entry["state"] == "up" for entry in status_of(cluster)["holders"])
+
+    def stall(holder):
+        holder.pause()
+        wait_for(lambda: not is_up(holder), "its absence")
+
+    away, other = cluster.holders[:2]
+    stall(away)
+    with ThreadPoolExecutor() as pool:
+        call = pool.submit(client.statistics, "ones", allow_missing=True, progress=False)
+        try:
+            for _ in range(20):  # One of the two is always away, and never for 10 s.
+                if wait([call], timeout=3).done:
+                    break
+                stall(other)
+                away.resume()
+                away, other = other, away
+            assert call.done()
+        finally:
+            away.resume()
+            other.resume()
+    assert call.result().missing_blocks == [0]
 
 
 def test_damaged_copies_change_nothing(start_cluster):

@@ -1,6 +1,7 @@
 #include "gateway/blocks/reading.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
@@ -12,6 +13,7 @@ namespace dlvr {
 namespace {
 
 constexpr Duration kPatience = std::chrono::milliseconds(300);
+constexpr Duration kSearchTimeout = std::chrono::seconds(10);
 constexpr double kPatientBytesPerSecond = 8e6;
 constexpr Duration kLongestSilence = std::chrono::seconds(5);  // Of a holder that is listed as live.
 
@@ -107,31 +109,43 @@ Fault no_live_copy(BlockId block, const std::string& problem, Freshness places) 
   return places == Freshness::current ? fault : from_memory(fault);
 }
 
-Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry, wire::BlockSet blocks,
-                                                            Duration patience) {
+Async<CopiesFound> ask_for_copies(Context& context, Geometry geometry, wire::BlockSet blocks, Duration patience) {
   struct Search {
-    static Async<> ask(std::shared_ptr<Search> self, Roster& roster, HolderId holder, Geometry geometry) {
-      const std::set<BlockId> lacking = co_await roster.lacking(holder, geometry, self->blocks);
-      for (const BlockId block : self->blocks.blocks()) {
-        if (!lacking.contains(block)) self->found[block].push_back(holder);
+    static Async<> ask(std::shared_ptr<Search> self, Roster& roster, HolderId holder) {
+      try {
+        const auto reply = co_await roster.call<wire::Lacking>(holder, self->request, Lane::control, kSearchTimeout);
+        const std::set<BlockId> lacking(reply.message.blocks().begin(), reply.message.blocks().end());
+        for (const BlockId block : self->request.blocks().blocks()) {
+          if (!lacking.contains(block)) self->found.holders[block].push_back(holder);
+        }
+        self->found.answered.insert(holder);
+      } catch (const Fault& fault) {
+        spdlog::debug("holder {} did not say which blocks it has: {}", holder, fault.what());
       }
       if (--self->unanswered == 0) self->ended.notify_all();
     }
 
-    wire::BlockSet blocks;
-    std::map<BlockId, std::vector<HolderId>> found;
+    wire::ConfirmBlocks request;
+    CopiesFound found;
     size_t unanswered = 0;
     Signal ended;
   };
   const auto search = std::make_shared<Search>();
-  search->blocks = std::move(blocks);
+  *search->request.mutable_geometry() = to_wire(geometry);
+  *search->request.mutable_blocks() = std::move(blocks);
   for (const auto& [id, member] : context.roster.members()) {
     if (!member.is_live()) continue;
     ++search->unanswered;
-    spawn(context.node.loop(), Search::ask(search, context.roster, id, geometry));
+    spawn(context.node.loop(), Search::ask(search, context.roster, id));
   }
   if (search->unanswered > 0) co_await search->ended.wait(Clock::now() + patience);
   co_return search->found;
+}
+
+Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry,
+                                                            wire::BlockSet blocks) {
+  CopiesFound found = co_await ask_for_copies(context, geometry, std::move(blocks), kSparesPatience);
+  co_return std::move(found.holders);
 }
 
 Async<std::optional<Replicas>> find_spares(Context& context, Geometry geometry, BlockKey key, Replicas homes) {

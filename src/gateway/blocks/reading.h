@@ -13,9 +13,16 @@ Fault no_live_copy(BlockId block, const std::string& problem, Freshness places);
 
 constexpr Duration kSparesPatience = std::chrono::seconds(1);
 
-// The live holders that say in time that they have each of these blocks, on record or not.
-Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry, wire::BlockSet blocks,
-                                                            Duration patience = kSparesPatience);
+struct CopiesFound {
+  std::map<BlockId, std::vector<HolderId>> holders;  // That have each block, on record or not.
+  std::set<HolderId> answered;
+};
+
+// What the live holders say in time of these blocks.
+Async<CopiesFound> ask_for_copies(Context& context, Geometry geometry, wire::BlockSet blocks, Duration patience);
+
+// The live holders that soon say they have each of these blocks, on record or not.
+Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry, wire::BlockSet blocks);
 
 // With kNoHolder for any that lack.
 Replicas first_three(std::span<const HolderId> holders);

@@ -27,6 +27,8 @@ constexpr Duration kLastSearchPatience = 1min;
 // How long to go on trying while no block can be had. The second is only for blocks whose holders have been down for
 // the first, or each timestep of a series would wait for them anew.
 constexpr Duration kPatience = 10s, kPatienceIfAllowed = 1s;
+// For holders that have just failed, which may do so again and again.
+constexpr int64_t kMostPauses = kPatience / kSearchPause;
 constexpr size_t kMostBlocksOnLoop = 2048, kMostBlocksSought = 512;
 
 // A batch lasts many round trips, and so long that its result takes only a small share of either link.
@@ -93,8 +95,27 @@ struct Places {
   }
   bool has(BlockId block, HolderId holder) const { return std::ranges::count(of(block), holder) > 0; }
 
+  // Whether such a holder is on record for the block, and has not denied it.
+  bool may_be_on(BlockId block, const std::function<bool(HolderId)>& is_such) const {
+    return std::ranges::any_of(table.replicas()[block],
+                               [&](HolderId holder) { return !denied.contains({block, holder}) && is_such(holder); });
+  }
+
+  void note(std::span<const BlockId> sought, CopiesFound copies) {
+    for (const BlockId block : sought) {
+      for (const HolderId holder : table.replicas()[block]) {
+        if (copies.answered.contains(holder)) denied.emplace(block, holder);
+      }
+    }
+    for (const auto& [block, holders] : copies.holders) {
+      for (const HolderId holder : holders) denied.erase({block, holder});
+    }
+    found.merge(copies.holders);
+  }
+
   BlockTable table;
   std::map<BlockId, std::vector<HolderId>> found;  // By asking, for blocks that those on record did not give.
+  std::set<std::pair<BlockId, HolderId>> denied;   // Holders on record whose last word was that they lack the block.
 };
 
 Homes homes_of(std::span<const Places> fields, BlockId block) {
@@ -281,28 +302,32 @@ Async<> look_up(Context& context, const FanOut& job, std::vector<Places>& fields
   }
 }
 
-// Asks all holders for these blocks. Gives those that have a live copy in every field.
-Async<std::vector<BlockId>> search(Context& context, std::span<const BlockId> blocks, std::vector<Places>& fields,
-                                   Duration patience) {
+// Asks all holders for these blocks.
+Async<> search(Context& context, std::span<const BlockId> blocks, std::vector<Places>& fields, Duration patience) {
   for (Places& places : fields) places.found.clear();
   for (size_t first = 0; first < blocks.size(); first += kMostBlocksSought) {
+    const std::span sought = blocks.subspan(first, std::min(kMostBlocksSought, blocks.size() - first));
     const std::function search_field = [&](size_t field) -> Async<> {
       Places& places = fields[field];
       wire::BlockSet keys;
-      for (const BlockId block : blocks.subspan(first, std::min(kMostBlocksSought, blocks.size() - first)))
-        add_key(keys, places.table.key_of(block));
-      places.found.merge(co_await find_copies(context, places.table.geometry(), keys, patience));
+      for (const BlockId block : sought) add_key(keys, places.table.key_of(block));
+      places.note(sought, co_await ask_for_copies(context, places.table.geometry(), keys, patience));
     };
     co_await for_each_index(fields.size(), fields.size(), search_field);
   }
-  std::vector<BlockId> live;
-  std::ranges::copy_if(blocks, std::back_inserter(live), [&](BlockId block) {
-    return std::ranges::all_of(fields, [&](const Places& places) { return places.found.contains(block); });
-  });
-  co_return live;
 }
 
-// Whether a holder of these blocks is down, but was not yet at that time.
+// Whether the block has, or may have, a live copy in every field. A holder's silence does not show that it has none.
+bool seems_live(const Roster& roster, BlockId block, std::span<const Places> fields) {
+  const auto is_live = [&](HolderId holder) {
+    const Roster::Member* member = roster.find(holder);
+    return member && member->is_live();
+  };
+  return std::ranges::all_of(
+      fields, [&](const Places& places) { return places.found.contains(block) || places.may_be_on(block, is_live); });
+}
+
+// Whether a holder that may have one of these blocks is down, but was not yet at that time.
 bool has_failed_after(const Roster& roster, Time time, std::span<const BlockId> blocks,
                       std::span<const Places> fields) {
   const auto is_recent = [&](HolderId holder) {
@@ -310,9 +335,8 @@ bool has_failed_after(const Roster& roster, Time time, std::span<const BlockId> 
     return member && !member->is_live() && !member->has_failed_since(time);
   };
   return std::ranges::any_of(fields, [&](const Places& places) {
-    return std::ranges::any_of(blocks, [&](BlockId block) {
-      return !places.found.contains(block) && std::ranges::any_of(places.table.replicas()[block], is_recent);
-    });
+    return std::ranges::any_of(
+        blocks, [&](BlockId block) { return !places.found.contains(block) && places.may_be_on(block, is_recent); });
   });
 }
 
@@ -338,6 +362,7 @@ Async<LeftBlocks> fan_out(Context& context, const FanOut& job) {
   std::vector<BlockId> left = job.blocks;
   std::vector<Places> fields;
   size_t left_at_last_search = 0;
+  int64_t pauses = 0;
   Freshness places = Freshness::from_memory;
   for (Time give_up = Time::max(), moved, next_search;;) {
     co_await look_up(context, job, fields);
@@ -346,18 +371,20 @@ Async<LeftBlocks> fan_out(Context& context, const FanOut& job) {
     left = co_await round.run(left);
     if (left.size() < before || give_up == Time::max()) {
       moved = Clock::now();
+      pauses = 0;
       give_up = moved + (job.allows_missing ? kPatienceIfAllowed : kPatience);
     }
     if (left.empty()) co_return LeftBlocks{};
     if (Clock::now() > give_up && places == Freshness::current) {
       const Time since = Clock::now() - kPatience;
       const bool was_away = has_failed_after(context.roster, since, left, fields);
+      co_await search(context, left, fields, kLastSearchPatience);
       LeftBlocks kinds;
-      kinds.live = co_await search(context, left, fields, kLastSearchPatience);
+      for (const BlockId block : left)
+        (seems_live(context.roster, block, fields) ? kinds.live : kinds.missing).push_back(block);
       if (!kinds.live.empty() && std::exchange(left_at_last_search, left.size()) != left.size()) continue;
-      std::ranges::set_difference(left, kinds.live, std::back_inserter(kinds.missing));
       const bool may_return = was_away || has_failed_after(context.roster, since, kinds.missing, fields);
-      if ((kinds.live.empty() || moved < since) && !may_return) co_return kinds;
+      if ((kinds.live.empty() || moved < since) && (!may_return || pauses++ >= kMostPauses)) co_return kinds;
       give_up = Clock::now() + kSearchPause;
     }
     if (left.size() < before || Clock::now() >= next_search) {
