@@ -6,7 +6,7 @@ import contextlib
 import re
 import struct
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 from pathlib import Path
 
@@ -193,6 +193,39 @@ def test_a_small_derivation_does_not_wait_for_a_large_copy(start_cluster):
     wait_for(lambda: reserved_mb(small) > BLOCK_MB, "the copy to begin")
     assert client.derive("twice", "2 * a")["ready"] == [0]
     assert len(set(small.dir.rglob("*.blocks")) - kept) == 1
+
+
+class Waits(Exception):
+    """A derivation waits for a copy in which it has no part."""
+
+
+SHARES_ROOM = pytest.mark.xfail(strict=True, raises=Waits, reason="under 1 GB, new blocks take turns with answers")
+
+
+@pytest.mark.parametrize(("memory", "patience_s"), [("1GB", 120), pytest.param("500MB", 10, marks=SHARES_ROOM)])
+def test_a_derivation_does_not_wait_for_a_copy_that_is_sent(start_cluster, memory, patience_s):
+    cluster = start_cluster(*NO_REGIONS, holders=3)
+    slow, client = cluster.holders[0], dlvr.Client.local(cluster.dir)
+    client.upload("a", np.ones((256,) * 3, "f4"), block=256)
+    kept = set(slow.dir.rglob("*.blocks"))
+    client.upload("lost", np.random.default_rng(1).standard_normal((256,) * 3, "f4"), block=256)
+    slow.kill()
+    for pack in set(slow.dir.rglob("*.blocks")) - kept:
+        pack.unlink()
+    for source in cluster.holders[1:]:
+        source.config_file.with_suffix(".limits").write_text(f'memory = "{memory}"')
+        source.restart()
+    slow.config_file.with_suffix(".limits").write_text('memory = "1GB"\nbandwidth = "2Mbit"')  # It takes 5 minutes.
+    slow.restart()
+    cluster.wait_until_serving()
+    wait_for(lambda: reserved_mb(slow) > BLOCK_MB, "the copy to begin")
+    with ThreadPoolExecutor() as pool:
+        call = pool.submit(cluster.call, "POST", "/v1/datasets/twice/derive", {"expression": "2 * a"})
+        if not wait([call], timeout=patience_s).done:
+            cluster.gateways[0].kill()
+            raise Waits
+    assert call.result().status == 200
+    assert cluster.call("GET", "/v1/datasets/twice").json()["ready"] == [0]
 
 
 def test_a_task_that_can_never_fit_is_not_read(start_cluster):

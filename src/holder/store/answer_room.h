@@ -21,8 +21,8 @@ class AnswerRoom {
     co_return reply;
   }
 
-  // For other work, which must wait for no peer while it holds the result.
-  Async<std::shared_ptr<void>> lend(size_t bytes) { return memory_.take(bytes); }
+  // For other work, which must wait for no peer while it holds some.
+  MemoryLimiter& memory() { return memory_; }
 
  private:
   Async<std::shared_ptr<void>> take(ConnectionPtr caller, size_t bytes);

@@ -1,16 +1,16 @@
 #pragma once
 
-#include "holder/store/answer_room.h"
+#include "holder/store/memory_limiter.h"
 
 namespace dlvr {
 
 // Bounds the blocks that are being copied, or those that are being derived. A piece needs about half of its bytes while
-// it waits for peers, and the rest only in steps that compute. Those wait for no peer, so they can borrow from answers.
+// it waits for peers, and the rest only in steps that compute. Those wait for no peer, so they borrow it from `excess`.
 class NewBlockRoom {
  public:
   // Pieces of which not even half fits take turns in `oversized`, which the two rooms share.
-  NewBlockRoom(size_t most_bytes, MemoryLimiter& oversized, AnswerRoom& answers)
-      : most_bytes_(most_bytes), memory_(most_bytes), oversized_(oversized), answers_(answers) {}
+  NewBlockRoom(size_t most_bytes, MemoryLimiter& oversized, MemoryLimiter& excess)
+      : most_bytes_(most_bytes), memory_(most_bytes), oversized_(oversized), excess_(excess) {}
 
   // For the whole of the work.
   Async<std::shared_ptr<void>> take(size_t bytes) {
@@ -23,14 +23,14 @@ class NewBlockRoom {
   // For a step that computes, with the same figure.
   Async<std::shared_ptr<void>> take_excess(size_t bytes) {
     if (bytes <= most_bytes_) co_return nullptr;
-    co_return co_await answers_.lend(bytes - most_bytes_);
+    co_return co_await excess_.take(bytes - most_bytes_);
   }
 
  private:
   const size_t most_bytes_;
   MemoryLimiter memory_;
   MemoryLimiter& oversized_;
-  AnswerRoom& answers_;
+  MemoryLimiter& excess_;
 };
 
 }  // namespace dlvr

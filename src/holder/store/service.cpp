@@ -232,9 +232,11 @@ class StorageService::Parts {
   Node& node_;
   Store& store_;
   AnswerRoom answers_{working_bytes(node_.config())};
-  MemoryLimiter oversized_{0};
-  NewBlockRoom copies_{working_bytes(node_.config()), oversized_, answers_};
-  NewBlockRoom derivations_{working_bytes(node_.config()), oversized_, answers_};
+  MemoryLimiter oversized_{0}, own_excess_{working_bytes(node_.config())};
+  // An answer keeps its room for as long as a slow caller takes, so only a holder that must borrows from there.
+  MemoryLimiter& excess_ = is_short_of_memory(node_.config()) ? answers_.memory() : own_excess_;
+  NewBlockRoom copies_{working_bytes(node_.config()), oversized_, excess_};
+  NewBlockRoom derivations_{working_bytes(node_.config()), oversized_, excess_};
   GrantChecker grants_;
   WriterLists writers_;
   LoaderHeartbeat heartbeat_;

@@ -183,8 +183,8 @@ TEST_F(StorageServiceTest, CopiesNothingForACallerThatHasLeft) {
   const std::stop_source caller;
   StorageWorkers workers(c.store, [&] { caller.request_stop(); });
   MemoryLimiter oversized(0);
-  AnswerRoom answers(1);
-  NewBlockRoom memory(1, oversized, answers);
+  MemoryLimiter excess(1);
+  NewBlockRoom memory(1, oversized, excess);
   Copier copier(loaned, workers, memory);
   EXPECT_THAT([&] { run_until_done(loop, copier.fetch(fetch, caller.get_token())); }, fails_as(FaultKind::unavailable));
   EXPECT_THAT(c.store.blocks(), IsEmpty());
