@@ -8,7 +8,7 @@
 
 **Fix.** From 1 GB on, those steps have an account of their own, in which nothing waits for a peer.
 
-**Cost.** On such a holder, a large answer and such a step can again be in memory together, as in 0.4.0.
+**Cost.** On such a holder, a large answer and such a step can again be in memory together, as in 0.4.0. With all kinds of work at once, four runs at 1 GB (954 MiB) peaked at 687 to 714 MiB.
 
 **Test.** `test_owners_memory.py::test_a_derivation_does_not_wait_for_a_copy_that_is_sent`.
 
