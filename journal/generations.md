@@ -109,6 +109,7 @@ Likewise a deletion stays `unsettled` while half of the holders are down, since 
 
 ## Not built yet
 
+- A back-up from before an accepted loss brings back the content that was given up, in place of the one saved since. [An attempt](bugs/restore-revives-what-was-given-up.md) was undone.
 - Old images of the members *and* of a gateway: until the first holder has answered, in some 0.1 s, that gateway answers from summaries of a dataset that was deleted.
 - Quorums for deletions go by the restored list of holders and of their hours, which may have changed since.
 - Two clusters with one authority are not told apart.

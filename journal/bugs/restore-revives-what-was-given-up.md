@@ -1,20 +1,23 @@
-# A restore brought back bytes whose loss had been accepted
+# A restore brings back bytes whose loss had been accepted
 
-**Found by** a model reading the recovery's design.
+**Found by** a model reading the recovery's design. **Open.** A fix was built and undone.
 
-**How it showed.** A block was given up with `--accept-loss`, and other bytes were saved in its place. After the restore of an older back-up, reads gave the first bytes.
+**How it shows.** A block is given up with `--accept-loss`, and other bytes are saved in its place. After the restore of an older back-up, reads give the first bytes. The later ones stay on disk, set aside.
 
-**Cause.** A recovery did not question what was on record, and no holder knew that a loss had been accepted.
+**Cause.** A recovery does not question what is on record, and no holder knows that a loss was accepted.
 
-**Fix.** Before an upload, the dataset's stamp gets an entry for each holder that is given up. If holders of three groups show entries that the record lacks, the dataset is taken off the record and recovered from the holders.
-Content whose receipts are only on holders that were given up yields to content with a receipt elsewhere.
+**The attempt.** Before an upload, the dataset's stamp got an entry for each holder that was given up. If holders of three groups showed entries that the record lacked, the dataset was taken off the record and recovered from the holders.
+Content whose receipts were only on holders that were given up then yielded to content with a receipt elsewhere. That cured the plain case. A model testing the change found the rest:
 
-*Wrong at first:* the first holder's stamp went on record at once, so holders that came one by one were never three. It now waits while any holder is awaited.
+| history | result |
+|---|---|
+| Two accepted losses, and no upload after the second, which so left no entry | **New:** the block flipped to the bytes given up last, even in a running cluster. |
+| Two accepted losses, and the holders given up return | **New:** a sound catalog forgot the dataset, and the block became disputed and could be replaced. |
+| After the restore, repair copies the old bytes to other holders, with receipts | The old bytes still won. |
+| The later bytes are drained onto holders that were once given up | The same. |
 
-*Not chosen:* replacing single blocks on record. Every whole timestep's receipts would have to be read.
+**The wrong guess** was that a mark on holders orders contents. Copies move, and a holder can be given up twice. A cure needs an order in the receipts themselves, kept by repair, which changes their format.
 
-**Cost.** After such a restore that dataset's blocks are all read again, and lose their hashes, as after the loss of the catalog.
+**Akin, and open too:** after an accepted loss and a later loss of the catalog, more appended timesteps that were given up outrank fewer that were confirmed since.
 
-**Still open,** by reading, with no test. Holders that were revoked instead of written off get no entry, and those that are given up a second time get no new one. Until holders of three groups have shown the entries, the old bytes can be read. They stay if one of the three is written off, though the later ones are kept on disk. To believe fewer would let one hostile holder replace any block.
-
-**Test.** `test_rival_evidence.py::test_a_restore_brings_back_no_block_whose_loss_was_accepted`.
+**Test.** `test_rival_evidence.py::test_a_restore_brings_back_no_block_whose_loss_was_accepted`, an expected failure.

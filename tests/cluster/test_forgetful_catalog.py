@@ -394,7 +394,7 @@ def test_other_bytes_are_refused_after_the_restore_of_an_earlier_releases_backup
     assert Noise(cluster, side=1, seed=2).put(0) == 409
 
 
-def forget_a_block_beside_a_refused_upload(cluster: Cluster, keeps_receipts: bool = True) -> tuple[Noise, Noise]:
+def forget_a_block_beside_a_refused_upload(cluster: Cluster) -> tuple[Noise, Noise]:
     """Both contents have receipts, since the catalog has forgotten each in turn."""
     refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     only_these_run(cluster, cluster.holders[:3])
@@ -402,10 +402,6 @@ def forget_a_block_beside_a_refused_upload(cluster: Cluster, keeps_receipts: boo
     refused.put_all()  # With the next line, the same as an upload that is refused for want of a catalog.
     restore_without_the_others(cluster, cluster.holders[3:])
     saved.put_all()
-    for holder in [] if keeps_receipts else cluster.holders:
-        holder.kill()
-        (receipts,) = holder.dir.glob("*.receipts")
-        receipts.unlink()
     restore(cluster, cluster.holders)
     return refused, saved
 
@@ -438,13 +434,6 @@ def test_a_block_comes_back_beside_what_a_refused_upload_left(start_cluster: Sta
 def test_what_a_refused_upload_left_does_not_replace_a_forgotten_block(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     refused, saved = forget_a_block_beside_a_refused_upload(cluster)
-    assert refused.put(0) == 409
-    saved.assert_reads_back()
-
-
-def test_a_recovery_chooses_neither_of_two_contents_without_receipts(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "repair_grace_s=600")
-    refused, saved = forget_a_block_beside_a_refused_upload(cluster, keeps_receipts=False)
     assert refused.put(0) == 503
     assert "Run `dlvr recover`" in status_of(cluster)["recovering_remark"]
     assert "different contents" in cluster.run("recover", check=False).stdout
@@ -543,8 +532,6 @@ def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: St
 
     write_off(cluster, late, "--accept-loss")  # The operator gives them up, wrongly.
     refused.assert_reads_back()
-    only_these_run(cluster, early + late[:1])  # If all three came at once, their bytes could go back on record.
-    cluster.run("recover", check=False)
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: all((holder.dir / "set-aside").exists() for holder in late), "the marks")
     assert all(holder.metrics()['dlvr_stored_bytes{kind="set_aside"}'] > 0 for holder in late)

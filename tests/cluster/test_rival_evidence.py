@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
-import pytest
-
 from catalog_records import lose_catalog
 from harness import StartCluster, wait_for
 from test_forgetful_catalog import SERIES, append, append_and_save, held_up, only_these_run, ready_times, restore
 from test_recovery import await_recovery, datasets_of, write_off
+from test_recovery_quorums import expect, open_case
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise, status_of
 
@@ -92,31 +91,19 @@ def test_an_unconfirmed_copy_does_not_outweigh_a_saved_timestep(start_cluster: S
     assert ready_times(cluster) == [3]
 
 
-@pytest.mark.parametrize("homes_return", ["before the restore", "with the restore", "first", "never"])
-def test_a_restore_brings_back_no_block_whose_loss_was_accepted(start_cluster: StartCluster, homes_return: str) -> None:
+@open_case("a recovery does not question the blocks that a back-up has on record")
+def test_a_restore_brings_back_no_block_whose_loss_was_accepted(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
     given_up, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     homes = given_up.put_all().holders(0)
-    others = [holder for holder in cluster.holders if holder not in homes]
     cluster.back_up(cluster.dir / "old.db")
-    only_these_run(cluster, others)
+    only_these_run(cluster, [holder for holder in cluster.holders if holder not in homes])
     lose_catalog(cluster)
     write_off(cluster, homes, "--accept-loss")
     saved.put_all()
-    if homes_return == "before the restore":
-        only_these_run(cluster, cluster.holders)
-        cluster.run("recover")
-    if homes_return == "first":
-        restore(cluster, homes + others[:1])
-        cluster.run("recover", check=False)
-        only_these_run(cluster, cluster.holders)
-    else:
-        restore(cluster, others if homes_return == "never" else cluster.holders)
-    if homes_return == "never":
-        write_off(cluster, homes, "--accept-loss")
-    await_recovery(cluster)
-    saved.assert_reads_back()
-    assert saved.draws_whole()
+    restore(cluster, cluster.holders)
+    cluster.run("recover", check=False)
+    expect(saved.get(0).body == given_up.cut(0), False)
 
 
 def test_a_deletion_in_a_recovery_waits_for_the_holders_of_an_older_upload(start_cluster: StartCluster) -> None:

@@ -3,26 +3,9 @@
 #include <algorithm>
 
 namespace dlvr {
-namespace {
-
-// Among one block's copies, the content that was saved after another had been given up.
-std::optional<Fingerprint> successor_among(std::span<const FoundCopy> copies, const std::set<HolderId>& given_up) {
-  if (given_up.empty()) return std::nullopt;
-  std::set<Fingerprint> saved, never_given_up;
-  for (const FoundCopy& copy : copies) {
-    if (!copy.has_receipt) continue;
-    saved.insert(copy.fingerprint);
-    if (!given_up.contains(copy.holder)) never_given_up.insert(copy.fingerprint);
-  }
-  if (saved.size() < 2 || never_given_up.size() != 1) return std::nullopt;
-  return *never_given_up.begin();
-}
-
-}  // namespace
 
 FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> copies,
-                          const std::set<BlockKey>& superseded, const std::set<BlockKey>& refused,
-                          const std::set<HolderId>& given_up) {
+                          const std::set<BlockKey>& superseded, const std::set<BlockKey>& refused) {
   std::erase_if(copies, [&](const FoundCopy& copy) {
     return copy.block >= on_record.replicas().size() || is_saved(on_record.replicas()[copy.block]);
   });
@@ -31,12 +14,8 @@ FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> co
   for (auto copy = copies.begin(); copy != copies.end();) {
     const BlockId block = copy->block;
     std::vector<FoundBlock> contents;
-    const auto end = std::ranges::upper_bound(copy, copies.end(), block, {}, &FoundCopy::block);
-    const std::optional<Fingerprint> successor = successor_among({copy, end}, given_up);
-    for (; copy != end; ++copy) {
-      if (successor ? copy->fingerprint != *successor
-                    : superseded.contains({on_record.key(), block, copy->fingerprint}))
-        continue;
+    for (; copy != copies.end() && copy->block == block; ++copy) {
+      if (superseded.contains({on_record.key(), block, copy->fingerprint})) continue;
       if (contents.empty() || contents.back().fingerprint != copy->fingerprint) {
         contents.push_back({block, copy->fingerprint});
       }

@@ -32,11 +32,9 @@ struct FoundBlocks {
 
 // Leaves out the blocks that are on record. One copy is enough, since a saved block may have lost two. `superseded` is
 // the content that is known to have lost a race. Of the others, one with a receipt beats those without.
-// What a `refused` upload has left counts only with a receipt. Above all, content whose receipts are only on holders
-// that were `given_up` yields to content with a receipt elsewhere, which that recovery would have found.
+// What a `refused` upload has left counts only with a receipt.
 FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> copies,
-                          const std::set<BlockKey>& superseded, const std::set<BlockKey>& refused = {},
-                          const std::set<HolderId>& given_up = {});
+                          const std::set<BlockKey>& superseded, const std::set<BlockKey>& refused = {});
 
 // What decides whether a holder goes on record. Lists of these are by holder.
 struct HomeStanding {

@@ -12,7 +12,6 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "gateway/recovery/found_blocks.h"
-#include "gateway/recovery/given_up.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_datasets.h"
 
@@ -42,10 +41,7 @@ class TimestepRecovery {
     const std::vector<HolderId>& holders = survey_.datasets.at(key_.dataset).timesteps.at(key_.timestep);
     std::vector<FoundCopy> copies = co_await list(holders);
     const BlockTable before = co_await context_.block_table(dataset_, key_.timestep);
-    const std::set<HolderId> given_up = holders_given_up(dataset_->stamp, context_.catalog.directory());
-    const auto choose = [&] {
-      return choose_blocks(before, std::move(copies), survey_.superseded, survey_.refused, given_up);
-    };
+    const auto choose = [&] { return choose_blocks(before, std::move(copies), survey_.superseded, survey_.refused); };
     FoundBlocks found = co_await run_on(context_.workers, choose);
     warn(found.disputed, "were uploaded with different contents, and nothing tells which was saved");
     if (!found.disputed.empty() && !is_asked) survey_.put_off.insert(holders.begin(), holders.end());

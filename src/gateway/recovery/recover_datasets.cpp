@@ -8,7 +8,7 @@
 #include "catalog/records/recovering.h"
 #include "common/protocol/convert.h"
 #include "gateway/cluster/stand_in_name.h"
-#include "gateway/recovery/given_up.h"
+#include "gateway/recovery/guesses.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_deletions.h"
 
@@ -171,8 +171,8 @@ Async<wire::DatasetNote> guess_note(Context& context, DatasetId id, const Holder
   co_return note;
 }
 
-// An absent holder may know better.
-Async<> put_off_description(Catalog& catalog, const HolderSurvey::OfDataset& found, HolderSurvey& survey) {
+// An absent holder may have the true description.
+Async<> put_off_guess(Catalog& catalog, const HolderSurvey::OfDataset& found, HolderSurvey& survey) {
   for (const auto& [timestep, holders] : found.timesteps) survey.put_off.insert(holders.begin(), holders.end());
   const std::function mark = [](const Directory& directory, Txn& txn) {
     if (!directory.is_lost) plan_loss(txn);
@@ -187,18 +187,12 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
     if (directory.deleted.contains(id) && directory.deleted.at(id).covers(found.merged_stamp())) continue;
     const DatasetPtr on_record = directory.find(id);
     if (!on_record && found.described.empty() && found.timesteps.empty()) continue;
-    // Too few have told of an accepted loss. Once the record has their stamp, no others would be counted.
-    if (on_record && !witnesses_of_accepted_loss(*on_record, directory, found).empty() &&
-        !missed_holders(directory, report).names.empty()) {
-      co_await put_off_description(context.catalog, found, survey);
-      continue;
-    }
     const DatasetPtr newest = co_await newest_description(context, id, found, report);
     if (!newest) {
       if (missed_holders(directory, report).names.empty() && !needs_accepting(context, survey, report)) {
         notes.push_back(co_await guess_note(context, id, found));
       } else {
-        co_await put_off_description(context.catalog, found, survey);
+        co_await put_off_guess(context.catalog, found, survey);
       }
       continue;
     }
@@ -270,7 +264,7 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
   const auto deleted_before = std::ssize(report.deleted);
   co_await recover_deletions(context, revocations, permit, survey, report);
   const std::optional freed = std::set(report.deleted.begin() + deleted_before, report.deleted.end());
-  co_await forget_outdated_datasets(context.catalog, permit, survey);
+  co_await forget_outdated_guesses(context.catalog, permit, survey);
   const std::vector<wire::DatasetNote> notes = co_await missing_notes(context, survey, report);
   for (const wire::DatasetNote& note : notes) {
     // Of two that claim a name, the one that more holders know as deleted yields it.

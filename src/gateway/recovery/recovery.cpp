@@ -6,7 +6,6 @@
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/base/secret.h"
-#include "gateway/recovery/given_up.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
@@ -161,14 +160,14 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
   }
   const std::function plan = [&](const Directory& now, Txn& txn) {
     const DatasetPtr latest = now.find(dataset->id);
-    if (!latest || latest->stamp == stamp_for_upload(*latest, now)) return;
+    if (!latest || latest->stamp.edits.contains(now.generation)) return;
     if (now.is_lost && is_closed(now, *latest)) throw closed_meanwhile();
     DatasetEntry stamped = *latest;
-    stamped.stamp = stamp_for_upload(*latest, now);
+    stamp(stamped, now);
     txn.puts.push_back({keys::kDatasets + stamped.description.name, stamped.encode()});
     context_.room.claim(txn.puts.back().value.size());
   };
-  if (dataset->stamp != stamp_for_upload(*dataset, directory)) co_await context_.catalog.edit(plan);
+  if (!dataset->stamp.edits.contains(directory.generation)) co_await context_.catalog.edit(plan);
 }
 
 Async<> Recovery::require_known_names() {
