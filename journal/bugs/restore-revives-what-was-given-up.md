@@ -18,6 +18,6 @@ Content whose receipts were only on holders that were given up then yielded to c
 
 **The wrong guess** was that a mark on holders orders contents. Copies move, and a holder can be given up twice. A cure needs an order in the receipts themselves, kept by repair, which changes their format.
 
-**Akin, and open too:** after an accepted loss and a later loss of the catalog, more appended timesteps that were given up outrank fewer that were confirmed since.
+**Akin, and open too:** after an accepted loss and a later loss of the catalog, more appended timesteps that were given up outrank fewer that were confirmed since. See `test_timesteps_that_were_given_up_do_not_outweigh_a_later_one`.
 
 **Test.** `test_rival_evidence.py::test_a_restore_brings_back_no_block_whose_loss_was_accepted`, an expected failure.

@@ -163,3 +163,21 @@ def test_a_deletion_does_not_wait_until_a_recovery_has_read_the_blocks(start_clu
         assert status_of(cluster)["recovering"]
     await_recovery(cluster)
     assert datasets_of(cluster).keys() == {"kept"}
+
+
+@open_case("nothing orders two lines of timesteps but their lengths")
+def test_timesteps_that_were_given_up_do_not_outweigh_a_later_one(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    append_and_save(cluster, 1)
+    append_and_save(cluster, 2)
+    restore(cluster, cluster.holders[3:])
+    write_off(cluster, cluster.holders[:3], "--accept-loss")
+    append_and_save(cluster, 3)
+    cluster.gateways[0].kill()
+    only_these_run(cluster, cluster.holders)
+    lose_catalog(cluster)
+    cluster.run("recover", check=False)
+    expect(ready_times(cluster), [3])
