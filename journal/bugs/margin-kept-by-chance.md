@@ -57,3 +57,6 @@ The main job ran on three seeds, on 32 cores of an AMD EPYC whose host was at ti
 | old → new | 90 → 54 | 39.2 → 39.0 | 242 → 246 | 0 | 0 |
 
 **Tests.** `CodecTest.APictureMadeToSuitTheRoundingKeepsTheShare` was an expected failure. `ClearPixelsStayExactlyClearWhateverTheShare`, `allowance_test.cpp` and `PrecisionRule.KeepsTheBoundIfEveryVoxelIsOffByTheMost` are new.
+
+**A model testing the fix** found no wrong pixel in 1,269 random frames, and an error of at most 0.61, rounding included, through 1,024 faint layers. Holders mostly sent 5 to 40% more bytes at full detail, and once 83% more, for a translucent surface in noise.
+On links of 1 Mbit/s, suggested limits grew by 8 to 20%. It noted that the formula in `limits-inl.h` is tested only on sample stacks with equal shares, and the tiles' bound only for upward errors in white.
