@@ -2,8 +2,9 @@
 
 Do the promises hold with default settings, while nodes of every role fail under load? A model that wrote none of the fixes checked 0.5.0 from outside.
 
-**No run had a wrong pixel, a wrong number, a lost block or a late final frame.** Of 312 promises, **206 held, 9 broke and 97 were not checked**.
-The breaches are a few holes and late refusals, refusals and old lists at a gateway without its catalog, and three smaller ones.
+**No run had a wrong pixel, a wrong number, a lost block or a late final frame.** Of 312 promises, **206 held, 10 broke and 96 were not checked**.
+Nine broke here: by a few holes and late refusals, by refusals, delays and old lists at a gateway without its catalog, and in two smaller ways.
+The tenth, K9, is a [known loss](../README.md#known-issues) that other tests show, and that these runs did not provoke.
 
 ## Method
 
@@ -22,7 +23,8 @@ A recorder, which is not kept in this repository, notes all that clients send an
 |---|---|---|
 | `c32e5893` | `none` 51001, `links` 51002, 51012, 51013, `all` 51003, `restore` 51004, `heavy` 51005, `operator` 51006, `flips` 51007, `catalog` 51008, `holders` 51009, `gateways` 51010, `owners` 51011 | all |
 | `a36ad31a` | `gateways` 52001, `links` 52002, 52005 | |
-| `788e32e1` | `restore` 53001, `operator` 53002, `all` 53003, `links` 53004, `heavy` 53005, and `none` 53006 with holders slowed 10 to 60 times and limits from 100 ms | all |
+| `788e32e1` | `restore` 53001, `operator` 53002, `all` 53003, `links` 53004, 53007, 53010, `heavy` 53005, `catalog` 53008, `flips` 53009, `owners` 53011, `gateways` 53012; `none` 53006, with holders slowed 10 to 60 times and limits from 100 ms; `holders` 53013, with 20 slow holders and close views | all |
+| `b3f35c09` | `restore` 54001, `operator` 54002, `all` 54003 | all |
 
 ## Each promise
 
@@ -34,8 +36,8 @@ A recorder, which is not kept in this repository, notes all that clients send an
 | **Time:** each request ends once and in time, or is refused at once; no holes without a fault; fair shares; the measured figures | T1, T2, T4, T7, T9 | | T3, T8 | T5, T6, T10, T11, T14–25 |
 | **Pictures:** pixels equal the reference; manifests and events are true; automatic cameras and styles | P1, P2, P6–11, P13, P14, P23 | P3–5, P18, P19, P21, P22, P24, P25 | P20 | P12, P16, P17 |
 | **Streams:** frames keep their order, previews come first, old work is cancelled | O1, O2, O4 | O3, O8 | | O5–7, O9 |
-| **Saving:** three synced copies, one winner of a race, exact reads, repair and scrubbing | S1, S3–5, S8, S12–14 | S2, S17, S18 | S7, S9, S10 | S6, S11, S15, S16, S19–22 |
-| **The catalog:** it survives two members' loss, and is rebuilt from holders or a back-up | K1, K2, K4, K5, K8, K9, K14, K16 | K3, K6, K10, K15, K17, K18, K20 | | K11–13, K19, K21 |
+| **Saving:** three synced copies, one winner of a race, exact reads, repair and scrubbing | S1, S3–5, S8, S12–14, S21 | S2, S17, S18 | S7, S9, S10 | S6, S11, S15, S16, S19, S20, S22 |
+| **The catalog:** it survives two members' loss, and is rebuilt from holders or a back-up | K1, K2, K4, K5, K8, K14, K16 | K3, K6, K10, K15, K17, K18, K20 | K9 | K11–13, K19, K21 |
 | **Rights:** tokens, revocations that hold everywhere, keys between nodes | R3, R5, R6 | R1, R2, R4, R8, R10–12, R16, R18, R20 | R7 | R9, R13, R14, R17, R19 |
 | **Loading:** each format loads exactly, and what is ambiguous or unfinished is refused | L1, L12 | L2–11, L13, L15–29 | | L14, L30, L31 |
 | **Clients:** the command, Python and the viewer fail over and report truly | | C1–9, C17, C18, C20, C21 | | C10–15, C19, C22–29 |
@@ -55,38 +57,39 @@ A recorder, which is not kept in this repository, notes all that clients send an
 
 | promise | what happened |
 |---|---|
-| T3: a refusal comes within 200 ms | Seven took up to 1.7 s, all during or just after a fault of the catalog. The three over 1 s were 409s for requests with a limit of 10 s. |
+| K9: after a restore or loss of the catalog, other bytes never replace a saved block | It held in these runs and probes, but none of them used `--accept-loss` or lost the gateways' disks. After either, it can break. |
+| T3: a refusal comes within 200 ms | Eleven took up to 1.7 s, during or just after a fault of the catalog or a link to it. The four over 0.6 s were for requests with a limit of 10 s. Eleven more took up to 514 ms in run 54002, with no such fault. The recorder lagged by up to 156 ms there, and they were not traced. |
 | T8: no holes without a fault | Two frames of surfaces with `every_ray` and limits of 300 and 500 ms, each in its load's first second. One had no block at all. |
-| S10: a saved block is drawable with two nodes lost | One such frame had holes while a holder was down. Also, 81 requests got a 409, `margins_differ`. That is by design: in each case, racing uploads of two volumes had both won blocks. |
+| S10: a saved block is drawable with two nodes lost | One such frame had holes while a holder was down. Also, 87 requests got a 409, `margins_differ`. That is by design: in each case, racing uploads of two volumes had both won blocks. |
 | A2: a 503 has only three causes. S7: a read gets one only with no live copy | A gateway without its catalog refuses with `from_memory` or `catalog_down`, after up to 8 s, and once did so for a saved block. A recovery refuses too, and so did an append while every holder restarted. The manual allows these, and the contract does not. |
-| S9: every gateway lists what is saved | Such a gateway gives old lists. They carry `Dlvr-From-Memory`, as did all 37 old ones in a probe. The runs on `c32e5893` did not record that header, so three old lists there are unjudged, one of them just after a cut. |
+| S9: every gateway lists what is saved | Such a gateway gives old lists. They carry `Dlvr-From-Memory`, as did all 37 old ones in a probe, and short lists in a recovery carry `Dlvr-Recovering`. The runs on `c32e5893` did not record headers, so three old lists there are unjudged, one of them just after a cut. |
 | R7: a revocation takes about 4 s, and is `unsettled` only if half of the holders are away | Through such a gateway it takes up to 9 s. One was `unsettled`, and blamed a gateway and holders that were all up. 48 further tries did not repeat that. |
 | P20: the automatic scale is log for a skewed field | Noise that spans 9 or 12 decades gets a linear scale, as in 0.4.0. The same values, sorted, get a log scale. Probably the summaries overestimate the upper quartile. |
 | J5: a projection's first line has the `description` | It is in the first timestep's line, which follows the picture's parts. |
 
 ## Counts
 
-The 22 runs had 851 outages and 53 harmed disks.
+The 32 runs had 1,260 outages and 80 harmed disks.
 
 | check | cases | broken |
 |---|---|---|
-| Pixels equal the reference | 21,046 | 0 |
-| The order of detail; the order of frames | 21,070; 16,198 | 0; 0 |
-| A `timeout`'s work was sent; a `failure` was real | 582; 163 | 0; 0 |
-| Reads are exact; reductions equal NumPy's | 97,106; 2,481 | 0; 0 |
-| A series has every saved timestep | 1,059 | 0 |
-| A revoked token is refused; a deleted dataset is gone | 26,841; 159,822 | 0; 0 |
-| Saved blocks have three sound copies in three groups at the end | 71,920 | 0 |
-| Final frames are on time | 8,821 | 0 |
-| Refusals come within 200 ms | 3,798 | 7 |
-| No holes without a holder's fault: final frames; previews | 6,906; 9,612 | 2; 0 |
-| No holes with one or two holders lost or slowed: the same | 1,632; 2,279 | 1; 0 |
+| Pixels equal the reference | 29,920 | 0 |
+| The order of detail; the order of frames | 29,952; 23,159 | 0; 0 |
+| A `timeout`'s work was sent; a `failure` was real | 1,072; 198 | 0; 0 |
+| Reads are exact; reductions equal NumPy's | 136,733; 3,537 | 0; 0 |
+| A series has every saved timestep | 1,520 | 0 |
+| A revoked token is refused; a deleted dataset is gone | 37,292; 221,561 | 0; 0 |
+| Saved blocks have three sound copies in three groups at the end | 102,277 | 0 |
+| Final frames are on time | 12,341 | 0 |
+| Refusals come within 200 ms | 5,488 | 22 |
+| No holes without a holder's fault: final frames; previews | 9,361; 13,325 | 2; 0 |
+| No holes with one or two holders lost or slowed: the same | 2,471; 3,590 | 1; 0 |
 
-The checker also flags fourth copies (476), the copies of racing uploads that saved nothing, and uploads that are refused without a catalog. The promises allow these, so they are not counted.
+The checker also flags fourth copies (488), the copies of racing uploads' blocks that were never saved, and uploads that are refused without a catalog. The promises allow these, so they are not counted.
 
 ## What this cannot tell
 
-- **Time.** The runs shared eight cores with each other and with the test suite. Those cores were 1% to 38% idle, and the recorder lagged by up to 80 ms. Nothing was forgiven for that, so a hole or a slightly late refusal may be the machine's.
+- **Time.** The runs shared eight cores with each other and with the test suite. Those cores were 1% to 38% idle, and the recorder lagged by up to 168 ms. Nothing was forgiven for that, so a hole or a slightly late refusal may be the machine's.
   Whether a refusal was needed, fair shares, and all figures of speed and quality could not be judged. Two more runs were discarded, because the machine's disk filled up.
 - **Scale and hardware.** There were no large fleets, narrow client links, true power cuts or read-only disks. K3 and K17 were tried by killing every process.
 - **Left out.** The viewer, the package's installation, hostile holders, and limits on memory. The upgrade from 0.3.0 was not run, but a dataset and a token of 0.4.0 survived one to 0.5.0.
