@@ -361,3 +361,12 @@ def test_forked_workers_share_no_connection(cluster, client, name):
         assert list(stream.render(name, timestep=0, **options))[-1].request["timestep"] == 0
     for step, values in enumerate(steps):
         np.testing.assert_array_equal(read_back(cluster, name, step), values)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="timesteps are added before any values are compared")
+def test_an_append_of_other_values_adds_none_of_its_times(client):
+    ones = np.ones((8, 8, 8), "f4")
+    client.append("refused-times", ones, time=1, progress=False)
+    with pytest.raises(dlvr.Refused):
+        client.append("refused-times", 2 * ones, 3 * ones, times=[1, 9], progress=False)
+    assert client.dataset("refused-times")["times"] == [1]
