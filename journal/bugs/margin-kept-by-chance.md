@@ -60,3 +60,16 @@ The main job ran on three seeds, on 32 cores of an AMD EPYC whose host was at ti
 
 **A model testing the fix** found no wrong pixel in 1,269 random frames, and an error of at most 0.61, rounding included, through 1,024 faint layers. Holders mostly sent 5 to 40% more bytes at full detail, and once 83% more, for a translucent surface in noise.
 On links of 1 Mbit/s, suggested limits grew by 8 to 20%. It noted that the formula in `limits-inl.h` is tested only on sample stacks with equal shares, and the tiles' bound only for upward errors in white.
+
+**Against 0.4.0.** The main job was run in turn with 0.4.0 and a later commit, on 32 cores without AVX-512. `fbe75eb0` has the old code for partial images, and `788e32e1` this one, beside other fixes.
+
+| commit | seed | worst 5%, dB: 0.4.0, then the commit | holders' cores |
+|---|---|---|---|
+| `fbe75eb0` | 74523 | 32.9, then 38.5 | |
+| | 74524 | 39.8, then 40.9 | |
+| | 74525 | 41.3, then 42.6 | |
+| `788e32e1` | 85641 | 37.2, then 35.8 | 10.6, then 11.0 |
+| | 85642 | 40.4, then 38.9 | 9.8, then 10.7 |
+| | 85643 | 38.3, then 38.9 | 10.7, then 11.3 |
+
+None of these runs had a hole or a violation. So the fix probably costs 1 to 3 dB, though seeds scatter as much, and `788e32e1` waited longer for its host's processors in each pair. The median run took 5% more processor time than 0.4.0's at `fbe75eb0`, and 6% at `788e32e1`.
