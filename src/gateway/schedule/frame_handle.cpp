@@ -35,7 +35,9 @@ std::function<LimitedBy()> FrameHandle::limit_on(const Picture& picture) const {
   return [&scheduler = scheduler_, id = frame_.id, grid = picture.cuts.grid,
           has_events = !picture.manifest.events.empty(), as_drawn = picture.manifest.limited_by.value()] {
     const Scheduler::Frame* frame = scheduler.find(id);
-    return frame && frame->work && !has_events ? frame->work->limited_by({}, grid) : as_drawn;
+    if (!frame || !frame->work || as_drawn.cause == "failed_holders") return as_drawn;
+    const LimitedBy now = frame->work->limited_by({}, grid);
+    return has_events && now.cause != "failed_holders" ? as_drawn : now;
   };
 }
 

@@ -311,11 +311,13 @@ bool FrameWork::is_over() const {
   return cut_at_ >= last_cut();
 }
 
-// Whether a visible block has lost all of its holders, or those blocks together half of theirs. Work that was never
-// planned leaves no event to say so.
+// Whether a visible block has lost all of its holders, or those blocks together a tenth of theirs. Work that was never
+// planned, or was given up, leaves no event to say so. A frozen holder costs detail long before it counts as failed.
 static bool lacks_holders(const PassContext& frame) {
   const auto& holders = frame.fleet.holders();
-  const auto has_failed = [&](HolderId id) { return id >= holders.size() || holders[id].standing == Standing::failed; };
+  const auto has_failed = [&](HolderId id) {
+    return id >= holders.size() || holders[id].standing != Standing::well || holders[id].is_silent;
+  };
   size_t copies = 0, lost = 0;
   for (const RankedBlock& block : frame.ranked_view->ranking()) {
     const auto& homes = (*frame.timestep.replicas)[block.id];
@@ -324,7 +326,7 @@ static bool lacks_holders(const PassContext& frame) {
     copies += homes.size();
     lost += failed;
   }
-  return lost > 0 && 2 * lost >= copies;
+  return lost > 0 && 10 * lost >= copies;
 }
 
 // The resource that full detail would have needed longest.

@@ -170,6 +170,14 @@ TEST_F(HolderFaults, ACoarseFrameSaysWhatLimitedIt) {
   EXPECT_EQ(run_to_end(all_draw).limited_by.value_or(LimitedBy()).cause, "failed_holders");
 }
 
+TEST_F(HolderFaults, ACoarseFrameBlamesHoldersThatAreOnlySilentSoFar) {
+  add_test_holders(scheduler.fleet(), 7e5);
+  set_standing(scheduler.fleet(), 0, Standing::doubtful);
+  scheduler.fleet().holders()[1].is_silent = true;
+  request(1);
+  EXPECT_EQ(run_to_end(all_draw).limited_by.value_or(LimitedBy()).cause, "failed_holders");
+}
+
 TEST_F(HolderFaults, AFullDetailFrameKeepsTryingUntilItsTimeIsUp) {
   const FrameRequest wish{
       .limit_ms = 60'000, .view = {.width = 320, .height = 320, .camera = kTestCamera}, .full_detail = true};
