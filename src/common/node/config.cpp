@@ -97,8 +97,8 @@ void NodeConfig::validate() const {
   if (!status_listen.empty() && !HostPort::parse(status_listen).is_loopback()) {
     throw bad_key("status_listen", "must be on loopback, since that port has neither TLS nor authentication");
   }
-  if (!std::set<std::string>{"debug", "info", "warn", "error"}.contains(log_level)) {
-    throw bad_key("log_level", "must be debug, info, warn or error");
+  if (!std::set<std::string>{"debug", "timing", "info", "warn", "error"}.contains(log_level)) {
+    throw bad_key("log_level", "must be debug, timing, info, warn or error");
   }
 }
 

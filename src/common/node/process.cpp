@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "common/base/fault.h"
+#include "common/base/timing.h"
 #include "common/node/background_log.h"
 
 namespace dlvr {
@@ -42,7 +43,9 @@ void log_for_protobuf(google::protobuf::LogLevel level, const char* /*file*/, in
 void become_node(const NodeConfig& config) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(config.name, log_sink(config.role)));
   spdlog::set_pattern("%Y-%m-%dT%T.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
-  spdlog::set_level(spdlog::level::from_str(config.log_level));
+  const bool has_timings = config.log_level == "timing";
+  spdlog::set_level(has_timings ? spdlog::level::info : spdlog::level::from_str(config.log_level));
+  if (has_timings) write_timings_with([](std::string_view line) { spdlog::info(line); });
   google::protobuf::SetLogHandler(log_for_protobuf);
 
   rlimit files{};

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <spdlog/spdlog.h>
 
+#include "common/base/timing.h"
 #include "image/composite/compose.h"
 
 namespace dlvr {
@@ -24,14 +25,16 @@ void Composer::compose(FrameId frame, Picture picture, Done done) {
   auto& dropped = dropped_[frame];
   if (!dropped) dropped = std::make_shared<std::atomic<bool>>();
   const Time due = picture.due;
-  pool_.post(due, [this, dropped, picture = std::move(picture), done = std::move(done)] {
+  pool_.post(due, [this, frame, dropped, picture = std::move(picture), done = std::move(done)] {
     if (*dropped) return;
     const Time start = Clock::now();
     std::vector<Layer> layers;
     layers.reserve(picture.parts.size());
     for (const PackedPart& part : picture.parts) layers.push_back({*part.packed, part.stripes});
+    std::atomic<double> work_s = 0;
     const auto in_parallel = [&](int count, const std::function<void(int)>& job) {
       pool_.for_each(picture.due, count, [&](int index) {
+        const TimedShare timed(work_s);
         if (!*dropped) job(index);
       });
     };
@@ -41,6 +44,8 @@ void Composer::compose(FrameId frame, Picture picture, Done done) {
     if (*dropped) return;
     const Png png{made->png.bytes(), [made](bool final) { return made->png.assemble(json_start(final)); },
                   made->ray_error};
+    note_timing("compose frame={} took={:.5f} work={:.5f} encoding={:.5f}", frame, to_seconds(Clock::now() - start),
+                work_s.load(), made->encoding_s);
     spdlog::debug("a picture: {}; {:.1f} added and {:.1f} between rays; {} bytes in {:.0f} ms", picture.summary,
                   picture.added_error, png.ray_error, png.bytes, 1000 * to_seconds(Clock::now() - start));
     asio::post(loop_, [done, png, made] { done(png, {made, &made->png}); });

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "common/base/machine.h"
+#include "common/base/timing.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/receipts.h"
 #include "image/composite/compose.h"
@@ -22,6 +23,18 @@ constexpr double kBytesBetweenWords = 64 << 10;
 static_assert(kHeartbeat < kMissedHeartbeat && kHeartbeat + kReceiptOverdue <= kTellingSilence);
 
 int thread_count(int most) { return std::clamp<int>(usable_cores(), 2, most); }
+
+void note_order(const Order& order, const FleetModel& fleet, HolderId holder) {
+  std::map<int, std::vector<std::string>> by_pass;
+  for (const Task& task : order.tasks) {
+    const BlockId place = order.subject->geometry.block_id(task.blocks.low);
+    by_pass[pass_of(task.id)].push_back(fmt::format("{}:{}:{}", task.id, place, int{std::ranges::max(*task.levels)}));
+  }
+  for (const auto& [pass, tasks] : by_pass) {
+    note_timing("order frame={} pass={} holder={} trip={:.4f} tasks={}", order.frame, pass, fleet.name(holder),
+                to_seconds(fleet.holders()[holder].round_trip), fmt::join(tasks, ","));
+  }
+}
 
 }  // namespace
 
@@ -133,6 +146,8 @@ void FrameService::take_news(const FleetMember& from, HolderNews& news) {
 void FrameService::take_result(const FleetMember& from, TaskResult result) {
   results_.add();
   result_bytes_.add(result.packed.size());
+  note_timing("result frame={} task={} kind={} bytes={}", result.frame, result.task, static_cast<int>(result.kind),
+              result.packed.size());
   const std::optional<Size> rays = scheduler_.rays_of(result.frame, result.task);
   if (rays && !is_well_formed(result.packed, rays->width, rays->height)) {
     spdlog::warn("{} sent a malformed partial image", from.name);
@@ -143,6 +158,7 @@ void FrameService::take_result(const FleetMember& from, TaskResult result) {
 
 void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& timestep) {
   asio::post(workers_, [this, frame, view, timestep, request = FrameHandle::of(scheduler_, frame)->request()] {
+    const TimedStep step("rank", frame);
     asio::post(node_.loop(), [this, frame, key = sharing_key(request),
                               ranked_view = std::make_shared<const RankedView>(*timestep.facts, view)] {
       sharing_.ranked(frame, key, ranked_view, Clock::now());
@@ -151,6 +167,7 @@ void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& ti
 }
 
 void FrameService::order(HolderId holder, const Order& order) {
+  if (are_timings_on() && !order.reads_ahead) note_order(order, scheduler_.fleet(), holder);
   const std::optional<Order> with_tickets = loan_desk_.with_tickets(holder, order);
   const wire::Order message = lines_[holder].encoder.encode(with_tickets ? *with_tickets : order);
   lines_[holder].receipts.note_ordered(
@@ -161,6 +178,7 @@ void FrameService::order(HolderId holder, const Order& order) {
 }
 
 void FrameService::cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) {
+  note_timing("withdraw frame={} tasks={}", frame, fmt::join(tasks, ","));
   wire::Cancel message;
   message.set_frame(frame);
   message.mutable_tasks()->Add(tasks.begin(), tasks.end());
@@ -210,6 +228,8 @@ void FrameService::note_silences(Time now) {
 }
 
 void FrameService::compose(FrameId frame, Picture picture) {
+  note_timing("picture frame={} pass={} grid={} added_error={:.2f} cut={:d}", frame, picture.pass,
+              int{picture.cuts.grid}, picture.added_error, picture.has_timeouts);
   sharing_.note_composing(frame, picture);
   composer_.compose(frame, std::move(picture), [this, frame](Png png, std::shared_ptr<const PngParts> parts) {
     sharing_.composed(frame, std::move(png), std::move(parts), Clock::now());
@@ -223,6 +243,8 @@ Async<> FrameService::keep_ticking() {
     if (Clock::now() - measured >= kIdleTick) {
       const Duration before = std::exchange(used, cpu_time(CLOCK_THREAD_CPUTIME_ID));
       scheduler_.fleet().loop.note_busy(to_seconds(used - before));
+      note_timing("gateway loop_cpu={:.4f} cpu={:.4f} link={:.0f}", to_seconds(used),
+                  to_seconds(cpu_time(CLOCK_PROCESS_CPUTIME_ID)), link_bytes_per_s());
       measured = Clock::now();
     }
     tick_timer_.expires_after(scheduler_.frame_count() ? Scheduler::kTick : kIdleTick);

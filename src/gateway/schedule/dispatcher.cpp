@@ -10,7 +10,6 @@ namespace dlvr {
 namespace {
 
 constexpr double kMostBias = 8;
-constexpr TaskId kTasksPerPass = 1 << 22;
 // Of a lost piece's blocks, so that a great loss does not hold up the gateway's loop.
 constexpr size_t kMostSought = 512;
 // A second try ends a pass sooner only when little else of it is out.

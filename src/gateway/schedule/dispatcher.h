@@ -9,6 +9,9 @@ namespace dlvr {
 
 using DrawingId = uint32_t;
 
+constexpr TaskId kTasksPerPass = 1 << 22;
+constexpr int pass_of(TaskId task) { return static_cast<int>(task / kTasksPerPass); }
+
 struct PackedPart {
   std::shared_ptr<const std::string> packed;
   StripeMask stripes = 0;
@@ -92,6 +95,7 @@ class Dispatcher {
   const Tally& tally() const { return tally_; }
   // The effort that its tasks have taken, over what the rates now make of them.
   double effort_bias() const;
+  int pass() const { return pass_of(first_task_); }
   bool has_ordered(TaskId task) const { return task - first_task_ < attempts_.size(); }
 
   DrawingId add(const PieceEstimate& estimate);

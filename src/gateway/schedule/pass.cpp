@@ -411,7 +411,7 @@ bool Pass::lacks_receipts(Time now) const {
 
 Picture Pass::picture(Time now) const {
   const RankedView& ranked_view = *frame_.ranked_view;
-  Picture picture{.cuts = plan_.cuts, .summary = summary(now)};
+  Picture picture{.cuts = plan_.cuts, .pass = dispatcher_.pass(), .summary = summary(now)};
   Manifest& manifest = picture.manifest;
   manifest.fewer_rays = ranked_view.fewer_rays(plan_.cuts.grid);
   for (const RankedBlock& block : ranked_view.ranking()) {

@@ -12,6 +12,7 @@ struct Picture {
   Time due;                       // At the client.
   std::vector<PackedPart> parts;  // The nearest first.
   Cuts cuts;                      // As planned.
+  int pass = 0;                   // Its number in the frame.
   // The mean squared error that its backups and holes add to the plan's, and the part of that which is from holes.
   double added_error = 0, error_of_holes = 0;
   bool has_holes = false;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/base/timing.h"
+
 namespace dlvr {
 namespace {
 
@@ -63,6 +65,8 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
 
   Frame& frame = frames_[stream.newest = ++last_id_];
   frame = {last_id_, stream_id, std::move(request), std::move(timestep), seq};
+  note_timing("request frame={} seq={} eye={} age={:.5f}", frame.id, seq.value_or(-1),
+              frame.request.view.camera.position[0], to_seconds(now - arrived));
   delivery_.add(frame.id, stream_id, frame.request, seq.has_value(), arrived, now);
   frame.times = {.arrived = arrived, .rescue_factor = fleet_.tuning.rescue};
   update_times(frame);
@@ -93,6 +97,7 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
                                        frame.times.arrived + (frame.times.finish - frame.times.arrived) / 4);
   if (ahead > 0 && can_wait && (ahead > 2 || stream.pace.is_too_soon(now))) return;
   frame.has_started = true;
+  note_timing("start frame={}", frame.id);
   host_.rank(frame.id, frame.request.view, frame.timestep);
 }
 
@@ -126,6 +131,7 @@ std::unique_ptr<FrameWork> Scheduler::make_work(Frame& frame, std::shared_ptr<co
 void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view, Time now) {
   Frame* frame = find(id);
   if (!frame) return;
+  note_timing("ranked frame={} blocks={}", id, ranked_view->ranking().size());
   std::unique_ptr<FrameWork> work = make_work(*frame, std::move(ranked_view), now);
   PassPlan sketch = work->plan_sketch(now);
 
@@ -224,6 +230,7 @@ void Scheduler::update_times(Frame& frame) {
 
 void Scheduler::refine(Frame& frame, Time now) {
   if (frame.trial || !frame.work->wants_pass(now)) return;
+  const TimedStep step("plan", frame.id);
   const RayGrid densest = delivery_.expect_pass(frame.id, 0, now);
   update_times(frame);
   std::optional<PassPlan> plan = frame.work->plan_pass(densest, now);
@@ -283,6 +290,7 @@ void Scheduler::composed(FrameId id, Png png, Time now) {
   const bool is_kept = !draws_on && delivery_.put(id, std::move(png), frame->composing, now);
   if (fails_trial)
     return refuse(*frame, std::max<Duration>(delivery_.lateness(id, now), 0s), now - frame->times.arrived, now);
+  if (is_kept) note_timing("kept frame={}", id);
   frame->work->note_png(is_kept, ray_error, now);
   Stream& stream = streams_.at(frame->stream);
   stream.last_view = frame->request.view;
@@ -309,6 +317,7 @@ void Scheduler::deliver(Time now) {
       while (stream.frames.front() != frame.id) supersede(frames_.at(stream.frames.front()));
       frame.is_shown = true;
       stream.answered = now;
+      note_timing("leave frame={} final={:d} bytes={}", frame.id, departure->final, departure->png.size());
       stream.sink->frame(frame.seq, departure->final, std::move(departure->png));
       if (departure->final) {
         end(frame);

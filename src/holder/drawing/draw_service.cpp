@@ -5,9 +5,11 @@
 #include <sys/eventfd.h>
 
 #include <random>
+#include <ranges>
 
 #include "common/base/machine.h"
 #include "common/base/secret.h"
+#include "common/base/timing.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/receipts.h"
 #include "common/protocol/region_wire.h"
@@ -165,6 +167,10 @@ void DrawService::take_order(const ConnectionPtr& from, const wire::Order& messa
   ++gateway->second.orders_taken;
   Order order = gateway->second.decoder.decode(message);
   if (spdlog::should_log(spdlog::level::debug)) log_tasks(from->peer().name, order, load());
+  if (!order.reads_ahead) {
+    note_timing("take gateway={} line={} frame={} tasks={}", from->peer().name, gateway->first, order.frame,
+                fmt::join(order.tasks | std::views::transform(&Task::id), ","));
+  }
   if (std::ranges::any_of(order.tasks, is_hurried_sketch)) spawn(node_.loop(), confirm_orders(gateway->first));
   uplink_.make_way();
   std::vector<std::shared_ptr<Job>> borrowing;
@@ -203,7 +209,10 @@ Async<> DrawService::confirm_orders(Requester requester) {
 }
 
 Async<> DrawService::borrow_for(std::shared_ptr<Job> job) {
+  const Time began = Clock::now();
   LoanResult loan = co_await borrower_.borrow(job);
+  note_timing("loan line={} frame={} task={} took={:.5f}", job->requester, job->frame, job->task.id,
+              to_seconds(Clock::now() - began));
   draw_threads_.with_queue([&](DrawQueue& queue) { queue.finish_loan(job, std::move(loan)); });
   decline_late();
 }
@@ -216,6 +225,7 @@ void DrawService::decline_late() {
 
 void DrawService::cancel(const ConnectionPtr& from, const wire::Cancel& message) {
   const std::span<const TaskId> tasks(message.tasks().data(), message.tasks_size());
+  note_timing("cancel line={} frame={} tasks={}", requester_of(from), message.frame(), fmt::join(tasks, ","));
   draw_threads_.with_queue([&](DrawQueue& queue) { queue.cancel(requester_of(from), message.frame(), tasks); });
   if (from->unsent_frame_bytes() == 0) return;
   for (const TaskId task : tasks) from->drop_unsent(answer_tag(message.frame(), task));
@@ -264,6 +274,8 @@ void DrawService::send_answers() {
       spdlog::debug("{} {} frame {} task {}", answer.result.kind == ResultKind::declined ? "declined" : "absent",
                     gateway->second.connection->peer().name, answer.result.frame, answer.result.task);
     }
+    if (answer.result.kind != ResultKind::progress)
+      note_timing("answer line={} frame={} task={}", answer.requester, answer.result.frame, answer.result.task);
     for (const BlockKey& block : answer.suspects) {
       if (!store_.has(block)) answer.result.lacking.push_back(block.block);
     }
@@ -290,6 +302,8 @@ Async<void> DrawService::beat() {
     co_await asio::post(node_.loop(), asio::use_awaitable);  // Connections write in the loop's next turn.
     const Throttle::Exemption exemption(throttle_);
     const Told told(load());
+    note_timing("holder cpu={:.4f} speed={:.0f} slowdown={} straggling={}", to_seconds(throttle_.process_cpu_time()),
+                told.load.speed(), node_.config().injected.slowdown, node_.fault_slowdown().load());
     for (auto& [requester, gateway] : gateways_) {
       if (Clock::now() > std::min(gateway.last_told + kHeartbeat / 2, gateway.read_costs_due)) tell_load(gateway, told);
     }

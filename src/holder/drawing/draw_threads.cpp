@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "common/base/priority.h"
+#include "common/base/timing.h"
 
 namespace dlvr {
 namespace {
@@ -153,6 +154,7 @@ void DrawThreads::alert_watcher() {
 
 DrawThreads::SpellTimer DrawThreads::start_timer(Lock& lock) {
   lock.unlock();
+  const TimedStep step("catch_up");  // A slowed holder pays here for its reading and its messages.
   throttle_.resume();
   const SpellTimer timer(throttle_);
   lock.lock();
@@ -190,15 +192,21 @@ void DrawThreads::take_turn(Lock& lock, SpellTimer& timer) {
   const int running_before = ++running_;
   lock.unlock();
   double decoding_cpu_s = 0, wait_s = 0;
+  std::vector<std::string> slices;
   for (Slice& slice : turn.slices) {
     task_renderer_.learn_optics(slice);
     Stopwatch watch;
     wait_s += task_renderer_.prepare(slice);
-    decoding_cpu_s += watch.lap().cpu_s;
+    const double own_decoding_cpu_s = watch.lap().cpu_s;
+    decoding_cpu_s += own_decoding_cpu_s;
     task_renderer_.draw(slice, [&] { pause_turn(*slice.job, timer); });
     slice.effort = watch.lap().cpu_s * effort_per_cpu_s;
+    if (!are_timings_on()) continue;
+    slices.push_back(fmt::format("{}:{}:{}:{:.5f}:{:.5f}", slice.job->requester, slice.job->frame, slice.job->task.id,
+                                 own_decoding_cpu_s, slice.effort / effort_per_cpu_s));
   }
   Spell spell = timer.end();
+  note_timing("turn took={:.5f} slices={}", spell.wall_s, fmt::join(slices, ","));
   spell.wait_s = wait_s;
   lock.lock();
   spell.running = std::max(running_before, running_--);
@@ -268,6 +276,8 @@ double DrawThreads::take_step(ReadStep& step) {
   Spell spell = timer.end();
   spell.wait_s = step.wait_seconds;
   step.processor_seconds = spell.own_cpu_s / ProcessorMeter::share_in(spell);
+  note_timing("read line={} frame={} task={} took={:.5f} disk={:.5f} cpu={:.5f} bytes={}", step.job->requester,
+              step.job->frame, step.job->task.id, spell.wall_s, step.wait_seconds, spell.own_cpu_s, step.bytes);
   return spell.own_cpu_s;
 }
 
@@ -281,6 +291,7 @@ DrawThreads::Spell DrawThreads::probe(Lock& lock, SpellTimer& timer) {
   const int running_before = ++running_;
   lock.unlock();
   alert_watcher();
+  const TimedStep step("probe");
   Stopwatch watch;
   const double effort = task_renderer_.probe();
   const double cpu_s = watch.lap().cpu_s;

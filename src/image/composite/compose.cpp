@@ -1,8 +1,10 @@
 #include "image/composite/compose.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 
+#include "common/base/timing.h"
 #include "image/composite/alpha.h"
 #include "image/composite/blend.h"
 #include "image/composite/ray_image.h"
@@ -152,6 +154,7 @@ Composite composite(const View& view, std::span<const Layer> layers, const std::
                   .height = view.height,
                   .bands = std::vector<PngBand>(band_count(view.height)),
                   .has_alpha = view.transparent}};
+  std::atomic<double> encoding_s = 0;
   parallel_for(band_count(view.height) + 2, [&](int job) {
     if (job == 0) {
       made.png.manifest = DeflatedText(manifest_json());
@@ -163,10 +166,12 @@ Composite composite(const View& view, std::span<const Layer> layers, const std::
       std::vector<uint8_t> grey(view.transparent ? rgb.size() : 0);
       rays.empty() ? blend_rows(view, shelves, first_row, rgb, grey) : rays[0].enlarge(first_row, rgb);
       if (rays.size() > 1) rays[1].enlarge(first_row, grey);
+      const TimedShare timed(encoding_s);
       made.png.bands[job - 2] =
           view.transparent ? encode_band(to_rgba(rgb, grey), view.width, true) : encode_band(rgb, view.width);
     }
   });
+  made.encoding_s = encoding_s;
   return made;
 }
 

@@ -27,7 +27,8 @@ bool is_well_formed(std::string_view packed, int width, int height);
 
 struct Composite {
   PngParts png;
-  double ray_error = 0;  // See RayImage::error_between_rays. It is 0 unless the view has `fewer_rays`.
+  double ray_error = 0;   // See RayImage::error_between_rays. It is 0 unless the view has `fewer_rays`.
+  double encoding_s = 0;  // What the PNG's bands took on all threads, if timings are on.
 };
 
 // Blends well-formed layers, the nearest first, over the view's background, and enlarges its rays to its pixels.

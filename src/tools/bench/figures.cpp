@@ -147,6 +147,8 @@ std::string request_log(std::span<const PlannedRequest> plan, std::span<const Ve
   for (size_t n = 0; n < plan.size(); ++n) {
     const Verdict& verdict = verdicts[n];
     Json line = {{"user", plan[n].user},
+                 {"seq", n},
+                 {"eye", plan[n].request.view.camera.position[0]},  // With `seq`, it finds the gateway's timings.
                  {"settled", plan[n].settled},
                  {"sent_ms", verdict.sent_ms},
                  {"outcome", kOutcomeNames.at(verdict.outcome)},
