@@ -732,6 +732,9 @@ components:
         field: {type: string}
         units: {type: string}
         length_units: {type: string}
+        periodic:
+          description: The axes along which the volume repeats. An answer leaves it out if there are none.
+          enum: ["", x, y, z, xy, xz, yz, xyz]
         time_units: {type: string}
         times: {type: array, items: {type: number}}
         conversion:

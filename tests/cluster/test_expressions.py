@@ -122,7 +122,7 @@ def test_only_voxels_that_count_decide_whether_floats_will_do(run):
         lambda: client.histogram(named("wind**2"), scale="log"),
         lambda: client.histogram(named("wind**2"), edges=[1e-50, 1e-47, 1]),
         lambda: client.histogram(named("wide**2"), range=(1e40, 1e50)),
-        lambda: client.project(named("wind**2"), (0, 1, 9)),
+        lambda: client.project(named("1e-9 * wind**2"), (0, 1, 9)),
     ):
         with pytest.raises(dlvr.Refused, match="multiply it by a constant"):
             call()
@@ -154,14 +154,38 @@ def test_nor_does_it_in_a_weighted_picture(client, floored):
     assert client.project(floored, kind="mean", weight="nickel").values.min() == pytest.approx(5e-11, rel=1e-6, abs=0)
 
 
-def test_but_it_does_if_the_other_factor_magnifies_it(client, floored):
+def test_it_is_exact_where_the_other_factor_magnifies_it(client, floored):
     spike = np.ones((16, 16, 16), "f4")
     spike[3, 4, 5] = 1e35
     client.upload("spike", spike, beside="nickel")
-    for values, weight in ("spike", floored), (floored, "spike"):
-        for axis in "z", (1, 2, 9):
-            with pytest.raises(dlvr.Refused, match="multiply it by a constant"):
-                client.project(values, axis, kind="mean", weight=weight)
+    faint = f"1e-8 * {floored}"  # 1e-48 there, which float32 rounds to 0.
+    for axis in "z", (1, 2, 9):
+        for kind in "mean", "integral":
+            found = client.project("spike", axis, kind=kind, weight=faint).values
+            lifted = client.project("spike", axis, kind=kind, weight="nickel").values
+            np.testing.assert_allclose(found, lifted * (1 if kind == "mean" else 1e-18), rtol=1e-6)
+            found = client.project(faint, axis, kind=kind, weight="spike").values
+            lifted = client.project("nickel", axis, kind=kind, weight="spike").values
+            np.testing.assert_allclose(found, 1e-18 * lifted, rtol=1e-6)
+
+
+def test_bins_and_pixels_that_fade_below_float32_are_as_exact_as_the_others(client):
+    """As the speeds ahead of a shock do."""
+    speeds = (10.0 ** -np.arange(32.0) * np.random.default_rng(0).uniform(1, 2, (16, 16, 32))).astype("f4")
+    client.upload("precursor", speeds)
+    text, squares, close = "precursor**2", speeds.astype(float) ** 2, {"rtol": 1e-6}
+    profile = client.profile(text, by="x", bins=32)
+    for name, of in {"mean": np.mean, "min": np.min, "max": np.max, "std": np.std, "integral": np.sum}.items():
+        np.testing.assert_allclose(getattr(profile, name), of(squares, axis=(0, 1)), rtol=1e-5)
+    weighted = client.profile(text, by="x", bins=32, weight=text, where={text: (None, 1e-9)})
+    np.testing.assert_array_equal(weighted.count, (squares <= 1e-9).sum((0, 1)))
+    np.testing.assert_allclose(weighted.weight[5:], squares.sum((0, 1))[5:], **close)
+    np.testing.assert_allclose(weighted.integral[5:], (squares**2).sum((0, 1))[5:], **close)
+    edges = [0, 1e-30, 1e-9]
+    counts = client.histogram(text, edges=edges, weight=text, low=(4, 0, 0))
+    np.testing.assert_allclose(counts.weight, np.histogram(squares, edges, weights=squares)[0], **close)
+    np.testing.assert_allclose(client.project(text).values, squares.sum(0), **close)
+    np.testing.assert_allclose(client.project(text, kind="min").values, squares.min(0), **close)
 
 
 def test_a_nearly_uniform_block_of_256_has_nearly_no_deviation(client):

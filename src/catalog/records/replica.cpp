@@ -26,6 +26,7 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
                       {record.times().begin(), record.times().end()},
                       record.length_units(),
                       record.time_units()};
+  description.periodic = record.periodic();
   description.beside = record.beside();
   description.expression = record.expression();
   description.arithmetic = record.arithmetic();
@@ -109,6 +110,7 @@ std::string DatasetEntry::encode() const {
     how.set_turned_by_file(conversion->turned_by_file);
     if (conversion->fills) how.mutable_fills()->Add(conversion->fills->begin(), conversion->fills->end());
   }
+  record.set_periodic(description.periodic);
   record.set_beside(description.beside);
   record.set_expression(description.expression);
   record.set_arithmetic(description.arithmetic);

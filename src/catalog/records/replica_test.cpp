@@ -35,6 +35,14 @@ TEST(Replica, FollowsADatasetFromCreationToDeletion) {
   EXPECT_TRUE(replica.directory().deleted.contains(kKey.dataset));
 }
 
+TEST(Replica, ARecordKeepsThePeriodicAxes) {
+  Dataset periodic = kNova;
+  periodic.periodic = "yz";
+  Replica replica;
+  replica.reset({{keys::kDatasets + "nova", DatasetEntry{periodic, kKey.dataset, 2}.encode(), 1}}, 1);
+  EXPECT_EQ(replica.directory().datasets.at("nova")->description, periodic);
+}
+
 TEST(Replica, KeepsARevokedDatasetOutHoweverLateItsRecordComes) {
   Replica replica;
   replica.reset({}, 1);

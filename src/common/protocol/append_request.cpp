@@ -73,6 +73,10 @@ void require_same_fields(const Dataset& dataset, Dataset wanted) {
   if (dataset.expression != wanted.expression)
     clash("expression: the dataset was " +
           (dataset.expression.empty() ? "loaded" : "derived as " + dataset.expression));
+  if (dataset.periodic != wanted.periodic) {
+    clash(fmt::format(R"(periodic: the dataset has "{}", not "{}". State the dataset's, or load under a new name.)",
+                      dataset.periodic, wanted.periodic));
+  }
   if (dataset.inputs != wanted.inputs)
     clash("inputs: it was derived from earlier datasets of those names. Delete it first.");
   for (const auto place : {&Geometry::origin, &Geometry::spacing}) {
@@ -201,7 +205,7 @@ void require_fit_to_join(const Dataset& dataset, Dataset wanted, bool names_unit
 AppendRequest::AppendRequest(Json request) : stated_(std::move(request)) {
   const JsonField field(stated_);
   field.allow_only({"times", "first_timestep", "count", "shape", "block", "origin", "spacing", "field", "units",
-                    "length_units", "time_units", "conversion", "beside"});
+                    "length_units", "time_units", "conversion", "beside", "periodic"});
   const auto times = field.find("times"), first = field.find("first_timestep"), count = field.find("count");
   if (times && (first || count)) times->refuse("cannot be given with first_timestep or count");
   if (first) {

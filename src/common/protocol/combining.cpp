@@ -61,6 +61,8 @@ std::optional<std::string> obstacle_to_combining(const Dataset& one, const Datas
     return must("shape, block, origin and spacing", "have the " + *grids);
   if (contradict(one.length_units, other.length_units))
     return must("length_units", in_units(one.length_units, other.length_units));
+  if (!one.periodic.empty() && !other.periodic.empty() && one.periodic != other.periodic)
+    return must("periodic axes", fmt::format("have {} and {}", one.periodic, other.periodic));
   const size_t timed = std::min(one.times.size(), other.times.size());
   if (timed > 0 && contradict(one.time_units, other.time_units))
     return must("time_units", in_units(one.time_units, other.time_units));

@@ -24,6 +24,7 @@ struct Dataset {
   std::string expression;                // If it is derived,
   std::vector<DatasetId> inputs;         // and from these.
   uint32_t arithmetic = 0;               // The version that derives it. Only the catalog knows it.
+  std::string periodic;                  // The axes along which the volume repeats, in order, such as "xz".
   bool operator==(const Dataset&) const = default;
 };
 

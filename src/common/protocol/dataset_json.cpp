@@ -7,6 +7,11 @@
 namespace dlvr {
 namespace {
 
+std::string some_axes(const JsonField& field) {
+  field.one_of({"", "x", "y", "z", "xy", "xz", "yz", "xyz"});
+  return field.text();
+}
+
 Conversion conversion_from_json(const JsonField& field) {
   field.allow_only({"field", "units", "scale", "offset", "flipped", "transposed", "turned_by_file", "fills", "axes",
                     "field_is_stated"});
@@ -15,10 +20,7 @@ Conversion conversion_from_json(const JsonField& field) {
   if (const auto units = field.find("units")) conversion.units = units->text();
   if (const auto scale = field.find("scale")) conversion.scale = scale->number();
   if (const auto offset = field.find("offset")) conversion.offset = offset->number();
-  if (const auto flipped = field.find("flipped")) {
-    flipped->one_of({"", "x", "y", "z", "xy", "xz", "yz", "xyz"});
-    conversion.flipped = flipped->text();
-  }
+  if (const auto flipped = field.find("flipped")) conversion.flipped = some_axes(*flipped);
   if (const auto transposed = field.find("transposed")) conversion.transposed = transposed->boolean();
   if (const auto axes = field.find("axes")) {
     axes->one_of({"zyx", "xyz", "yxz", "yzx", "xzy", "zxy"});
@@ -52,8 +54,8 @@ bool has_some_times_of(const Dataset& neighbour, const JsonField& description) {
 Dataset dataset_from_json(const std::string& name, const Json& json) {
   const JsonField field(json);
   field.allow_only({"name", "shape", "block", "timesteps", "origin", "spacing", "field", "units", "length_units",
-                    "time_units", "times", "conversion", "beside", "expression", "inputs", "id", "ready",
-                    "recovering"});
+                    "time_units", "times", "conversion", "beside", "expression", "inputs", "id", "ready", "recovering",
+                    "periodic"});
   if (const auto stated = field.find("name"); stated && stated->text() != name) {
     stated->refuse("must be the name in the URL");
   }
@@ -64,6 +66,7 @@ Dataset dataset_from_json(const std::string& name, const Json& json) {
   dataset.timesteps = field["timesteps"].integer(1, kMaxTimesteps);
   if (const auto origin = field.find("origin")) dataset.geometry.origin = origin->vec3();
   if (const auto spacing = field.find("spacing")) dataset.geometry.spacing = spacing->vec3();
+  if (const auto periodic = field.find("periodic")) dataset.periodic = some_axes(*periodic);
   if (const auto measured = field.find("field")) dataset.field = measured->text();
   if (const auto units = field.find("units")) dataset.units = units->text();
   if (const auto units = field.find("length_units")) dataset.length_units = units->text();
@@ -88,6 +91,8 @@ Json completed_from(Dataset neighbour, Json description) {
   neighbour.times.resize(takes_times ? timesteps : 0);
   const Json given = to_json(neighbour);
   std::vector keys{"shape", "block", "origin", "spacing", "length_units"};
+  // One with an id is a gateway's answer, which leaves out only what the dataset lacks.
+  if (!neighbour.periodic.empty() && !description.contains("id")) keys.push_back("periodic");
   if (takes_times) keys.insert(keys.end(), {"times", "time_units"});
   for (const char* key : keys) {
     if (!JsonField(description).find(key)) description[key] = given[key];
@@ -108,6 +113,7 @@ Json to_json(const Dataset& dataset) {
                {"length_units", dataset.length_units},
                {"time_units", dataset.time_units},
                {"times", dataset.times}};
+  if (!dataset.periodic.empty()) json["periodic"] = dataset.periodic;
   if (!dataset.beside.empty()) json["beside"] = dataset.beside;
   if (!dataset.expression.empty()) json.update({{"expression", dataset.expression}, {"inputs", Json::array()}});
   for (const DatasetId id : dataset.inputs) json["inputs"].push_back(id_text(id));

@@ -92,5 +92,17 @@ TEST(Dataset, AGatewaysAnswerCanBeSentBack) {
   EXPECT_THAT(refusal_of([&] { dataset_from_json("other", to_json(state)); }), HasSubstr("name"));
 }
 
+TEST(Dataset, KeepsItsPeriodicAxesAndLendsThemToNewDatasetsBesideIt) {
+  const Dataset plain{"nova", {{33, 17, 9}, 16}};
+  Dataset periodic = plain;
+  periodic.periodic = "xz";
+  EXPECT_EQ(dataset_from_json("nova", to_json(periodic)), periodic);
+  EXPECT_EQ(dataset_from_json("nova", completed_from(periodic, {{"timesteps", 1}})), periodic);
+  EXPECT_EQ(dataset_from_json("nova", completed_from(periodic, to_json(DatasetState{plain, 7}))), plain);
+  Json misspelt = to_json(plain);
+  misspelt["periodic"] = "xx";
+  EXPECT_THAT(refusal_of([&] { dataset_from_json("nova", misspelt); }), HasSubstr("periodic"));
+}
+
 }  // namespace
 }  // namespace dlvr

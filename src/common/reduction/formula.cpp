@@ -237,7 +237,8 @@ wire::Formula parse_formula(const JsonField& expression, FormulaInputs& inputs) 
 }
 
 void validate(const wire::Formula& formula, int inputs) {
-  require_wire(formula.steps_size() <= kMaxFormulaSteps && inputs <= kMaxInputs, "formula");
+  constexpr int kMagnifyingSteps = 2;  // See float_range.h.
+  require_wire(formula.steps_size() <= kMaxFormulaSteps + kMagnifyingSteps && inputs <= kMaxInputs, "formula");
   int stacked = 0;
   for (const Formula::Step& step : formula.steps()) {
     const Formula::Operation operation = step.operation();

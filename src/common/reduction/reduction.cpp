@@ -17,6 +17,7 @@ void validate(const wire::BinAxis& axis, int fields) {
   require_wire(wire::BinAxis::By_IsValid(axis.by()) && std::cmp_less(axis.field(), fields), "axis");
   require_wire(axis.by() != wire::BinAxis::RADIUS || axis.centre_size() == 3, "centre");
   require_wire(std::ranges::all_of(axis.centre(), is_finite), "centre");
+  require_wire(axis.wraps().empty() || axis.wraps_size() == 3, "list of periodic axes");
   require_wire(edges.size() >= 2 && edges.size() <= kMaxAxisBins + 1 && std::ranges::all_of(edges, is_finite) &&
                    std::ranges::is_sorted(edges),
                "list of edges");
@@ -84,29 +85,54 @@ float float_at_least(double value) {
 
 float float_at_most(double value) { return -float_at_least(-value); }
 
+double period_of(const wire::BinAxis& radii, const Geometry& geometry, int axis) {
+  return !radii.wraps().empty() && radii.wraps(axis) ? geometry.shape[axis] * geometry.spacing[axis] : HUGE_VAL;
+}
+
 PlaceBins::PlaceBins(const Geometry& geometry, Level level, const wire::BinAxis& axis)
     : geometry_(geometry), level_(level), by_(axis.by()), thresholds_(axis.edges().begin(), axis.edges().end()) {
   thresholds_.back() = std::nextafter(thresholds_.back(), HUGE_VAL);
   if (by_ != wire::BinAxis::RADIUS) return;
   std::ranges::copy(axis.centre(), centre_.begin());
+  for (int along = 0; along < 3; ++along) {
+    periods_[along] = period_of(axis, geometry, along);
+    // Far images of the centre would drown the voxels' places in rounding.
+    if (std::abs(centre_[along] - geometry.origin[along]) > 2 * periods_[along])
+      centre_[along] =
+          geometry.origin[along] + std::remainder(centre_[along] - geometry.origin[along], periods_[along]);
+  }
   std::ranges::transform(thresholds_, thresholds_.begin(), least_square_reaching);
 }
 
+double PlaceBins::offset(int axis, int32_t index) const {
+  const double plain = voxel_centre(geometry_, level_, axis, index) - centre_[axis];
+  const bool is_nearest = by_ != wire::BinAxis::RADIUS || std::abs(plain) <= periods_[axis] / 2;
+  return is_nearest ? plain : std::remainder(plain, periods_[axis]);
+}
+
 double PlaceBins::part(int axis, int32_t index) const {
-  const double offset = voxel_centre(geometry_, level_, axis, index) - centre_[axis];
-  if (by_ == wire::BinAxis::RADIUS) return offset * offset;
-  return axis == by_ ? offset : 0;
+  const double apart = offset(axis, index);
+  if (by_ == wire::BinAxis::RADIUS) return apart * apart;
+  return axis == by_ ? apart : 0;
 }
 
 SlotRange PlaceBins::slots_of(const IndexBox& voxels) const {
   double least = 0, most = 0;
   for (int axis = 0; axis < 3; ++axis) {
     const int32_t first = voxels.low[axis], last = voxels.high[axis] - 1;
-    const bool passes_centre = by_ == wire::BinAxis::RADIUS &&
-                               voxel_centre(geometry_, level_, axis, first) <= centre_[axis] &&
-                               voxel_centre(geometry_, level_, axis, last) >= centre_[axis];
-    least += passes_centre ? 0 : std::min(part(axis, first), part(axis, last));
-    most += std::max(part(axis, first), part(axis, last));
+    const double at_first = part(axis, first), at_last = part(axis, last);
+    if (by_ != wire::BinAxis::RADIUS) {
+      least += at_first;
+      most += at_last;
+      continue;
+    }
+    // Offsets rise with the index, except that they fall by a period halfway between two images of the centre.
+    const double from = offset(axis, first), to = offset(axis, last), half = periods_[axis] / 2;
+    const double span = voxel_centre(geometry_, level_, axis, last) - voxel_centre(geometry_, level_, axis, first);
+    const bool passes_halfway = span - (to - from) > half;
+    const bool passes_centre = passes_halfway ? from <= 0 || to >= 0 : from <= 0 && to >= 0;
+    least += passes_centre ? 0 : std::min(at_first, at_last);
+    most += passes_halfway ? half * half : std::max(at_first, at_last);
   }
   const auto slot = [this](double key) {
     return static_cast<int>(std::ranges::upper_bound(thresholds_, key) - thresholds_.begin());

@@ -39,6 +39,9 @@ struct SlotRange {
   bool misses(int bins) const { return last == 0 || first > bins; }
 };
 
+// Along an axis of the volume, the distance after which radii about this centre repeat. Infinite if they do not.
+double period_of(const wire::BinAxis& radii, const Geometry& geometry, int axis);
+
 // An axis that bins voxels by where they lie. A voxel's key is (part(0, x) + part(1, y)) + part(2, z).
 class PlaceBins {
  public:
@@ -50,10 +53,12 @@ class PlaceBins {
   SlotRange slots_of(const IndexBox& voxels) const;
 
  private:
+  double offset(int axis, int32_t index) const;
+
   Geometry geometry_;
   Level level_;
   wire::BinAxis::By by_;
-  Vec3 centre_{};
+  Vec3 centre_{}, periods_{};
   std::vector<double> thresholds_;
 };
 

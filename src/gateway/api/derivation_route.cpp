@@ -47,6 +47,7 @@ struct Derivation {
     for (const DatasetState& source : sources) {
       dataset.inputs.push_back(source.id);
       if (dataset.length_units.empty()) dataset.length_units = source.description.length_units;
+      if (dataset.periodic.empty()) dataset.periodic = source.description.periodic;
       if (dataset.times.empty() && !source.description.times.empty()) {
         dataset.times = source.description.times;
         dataset.time_units = source.description.time_units;

@@ -41,6 +41,15 @@ std::array<double, 2> pair_of(const JsonField& field, Read read) {
   return {read(items[0]), read(items[1])};
 }
 
+// Then its parts lie on opposite sides of the volume.
+bool crosses_periodic_face(const wire::BinAxis& sphere, const Geometry& geometry) {
+  const Box volume = geometry.bounds_of(geometry.grid());
+  return std::ranges::any_of(std::array{0, 1, 2}, [&](int axis) {
+    const double room = std::min(sphere.centre(axis) - volume.min[axis], volume.max[axis] - sphere.centre(axis));
+    return std::isfinite(period_of(sphere, geometry, axis)) && room < sphere.edges(1);
+  });
+}
+
 Fault out_of_proportion() {
   return {FaultKind::bad_input, "bad_request",
           "the centre or the width is out of all proportion to the voxels: give them in the dataset's units"};
@@ -99,7 +108,7 @@ void PlaneRequest::place_in(wire::Reduction& reduction) const {
       voxel_width += std::abs(sides_[n][axis]) * spacing[axis];
       voxels_per_length[axis] = sides_[n][axis] / spacing[axis];
     }
-    if (reduction.has_sphere())
+    if (reduction.has_sphere() && !crosses_periodic_face(reduction.sphere(), geometry))
       lengths[n] =
           std::min(lengths[n], 2 * (reduction.sphere().edges(1) + std::abs(dot(sides_[n], off_sphere))) + voxel_width);
     if (lengths_) lengths[n] = (*lengths_)[n];

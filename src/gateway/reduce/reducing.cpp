@@ -62,14 +62,14 @@ class Reducer {
     co_await find_data();
     co_await require_combinable_data();
     require_unmistakable_words();
-    const wire::Reduction selection = placed(request_, geometry());
+    const wire::Reduction selection = placed(request_, geometry(), periodic());
     passes_ = timesteps_.size() * (1 + std::ranges::count_if(request_.bins, needs_extremes));
     if (selection.has_columns()) passes_ *= part_count(selection);
     wire::Reduction reduction = selection;
     for (const ReductionRequest::Bins& bins : request_.bins) {
       std::optional<std::array<double, 2>> values;
       if (needs_extremes(bins)) values = co_await extremes_of(bins, selection);
-      *reduction.add_axes() = resolved(bins, selection, values);
+      *reduction.add_axes() = resolved(bins, selection, periodic(), values);
     }
     std::string line;
     for (const uint32_t timestep : timesteps_) {
@@ -77,14 +77,17 @@ class Reducer {
       if (!is_first) co_await hooks_.send(std::move(line));
       std::vector<BlockId> missing;
       Totals totals;
+      Magnification magnified;
       if (reduction.has_columns()) {
         co_await send_parts(reduction, timestep, missing);
       } else {
         totals = co_await pass<Totals>(reduction, request_.fields, timestep, missing);
+        if (!reduction.axes().empty()) magnified = co_await mend_faint_sums(reduction, timestep, missing, totals);
       }
       const auto write = [&] {
         require_sound_rounding(reduction, request_.fields, reduction.has_columns() ? nullptr : &totals);
-        Json json = reduction.has_columns() ? projection_json(reduction) : to_json(request_, reduction, totals);
+        Json json =
+            reduction.has_columns() ? projection_json(reduction) : to_json(request_, reduction, totals, magnified);
         std::ranges::sort(missing);
         missing.erase(std::ranges::unique(missing).begin(), missing.end());
         json["missing_blocks"] = missing;
@@ -191,11 +194,7 @@ class Reducer {
   // Of the passes since the last call.
   void require_sound_rounding(const wire::Reduction& reduction, const std::vector<std::string>& fields,
                               const Totals* totals) {
-    auto magnitudes = std::exchange(magnitudes_, {});
-    const bool is_bright_picture = !totals && !std::exchange(has_faint_pixel_, false);
-    for (const int factor : {0, static_cast<int>(reduction.weight())}) {
-      if (is_bright_picture && !has_tiny_threshold(reduction, factor)) magnitudes[factor] = {};
-    }
+    const auto magnitudes = std::exchange(magnitudes_, {});
     for (int field = 0; field < std::ssize(fields); ++field)
       require_harmless_underflow(fields[field], magnitudes[field], reduction, field, totals);
   }
@@ -227,17 +226,42 @@ class Reducer {
     for (size_t number = 0; number < part_count(whole); ++number) {
       wire::Reduction part = part_of(whole, number);
       ColumnTotals totals = co_await pass<ColumnTotals>(part, request_.fields, timestep, missing);
+      const Magnification magnified = co_await mend_faint_sums(part, timestep, missing, totals);
       const auto write = [&] {
-        has_faint_pixel_ |= has_faint_pixel(whole, totals);
-        return part_line(whole, part, std::exchange(totals, {}), timestep, request_.wants_binary);
+        return part_line(whole, part, std::exchange(totals, {}), magnified, timestep, request_.wants_binary);
       };
       std::string line = co_await off_loop_if_large(totals.size(), write);
       co_await hooks_.send(std::move(line));
     }
   }
 
-  // Whether values below float32's range could change one. Each of a value and its weight magnifies the other's.
-  bool has_faint_pixel(const wire::Reduction& picture, const ColumnTotals& totals) const {
+  // Makes the last pass again, magnified, if values below float32's range may have changed its totals.
+  template <class Sums>
+  Async<Magnification> mend_faint_sums(const wire::Reduction& reduction, uint32_t timestep,
+                                       std::vector<BlockId>& missing, Sums& totals) {
+    const Magnification magnification(reduction, magnitudes_);
+    if (!magnification.helps()) co_return Magnification();
+    const auto look = [&] { return has_faint_sum(reduction, totals); };
+    const bool is_needed = co_await off_loop_if_large(totals.size(), look);
+    if (!is_needed) co_return Magnification();
+    wire::Reduction magnified = magnification.applied_to(reduction);
+    const auto true_magnitudes = magnitudes_;
+    --passes_done_;
+    totals = {};
+    totals = co_await pass<Sums>(magnified, request_.fields, timestep, missing);
+    magnitudes_ = true_magnitudes;
+    co_return magnification;
+  }
+
+  bool has_faint_sum(const wire::Reduction& reduction, const Totals& totals) const {
+    return std::ranges::any_of(std::array{0, static_cast<int>(reduction.weight())}, [&](int field) {
+      return magnitudes_[field].smallest < FLT_MIN && has_faint_bin(reduction, totals, field);
+    });
+  }
+
+  // Whether values below float32's range could change a pixel. Each of a value and its weight enlarges the other's
+  // error.
+  bool has_faint_sum(const wire::Reduction& picture, const ColumnTotals& totals) const {
     const Magnitudes values = magnitudes_[0],
                      weights = picture.has_weight() ? magnitudes_[picture.weight()] : Magnitudes();
     const double smallest = std::min(values.smallest, weights.smallest);
@@ -256,7 +280,7 @@ class Reducer {
     return weights.smallest < FLT_MIN && (sum < least * values.largest || weight < least);
   }
 
-  // Reads each block once. Adds to `missing` those that it may go without.
+  // Reads each block once, unless it is `missing` already. Adds to those the ones that it may go without.
   template <class Sums>
   Async<Sums> pass(wire::Reduction& reduction, const std::vector<std::string>& fields, uint32_t timestep,
                    std::vector<BlockId>& missing) {
@@ -265,8 +289,9 @@ class Reducer {
       job.blocks = blocks_to_reduce(reduction);
       if (const auto found = request_.left_out.find(timestep); found != request_.left_out.end()) {
         std::ranges::set_intersection(job.blocks, found->second, std::back_inserter(missing));
-        std::erase_if(job.blocks, [&](BlockId block) { return std::ranges::binary_search(found->second, block); });
       }
+      std::ranges::sort(missing);
+      std::erase_if(job.blocks, [&](BlockId block) { return std::ranges::binary_search(missing, block); });
       return Sums(reduction);
     };
     const size_t size = reduction.has_columns() ? SIZE_MAX : bin_count(reduction) + geometry().block_count();
@@ -286,7 +311,8 @@ class Reducer {
     };
     job.tick = [&](size_t done) {
       const double share = static_cast<double>(done) / std::max(static_cast<double>(job.blocks.size()), 1.0);
-      return hooks_.tick((passes_done_ + share) / static_cast<double>(passes_));
+      share_done_ = std::max(share_done_, (passes_done_ + share) / static_cast<double>(passes_));
+      return hooks_.tick(share_done_);
     };
     co_await job.tick(0);
     const LeftBlocks left = co_await fan_out(context_, job);
@@ -301,6 +327,14 @@ class Reducer {
   }
 
   const Geometry& geometry() const { return datasets_[0]->description.geometry; }
+
+  // Of the first dataset that has any. The others have the same, or none.
+  std::string_view periodic() const {
+    for (const DatasetPtr& dataset : datasets_) {
+      if (!dataset->description.periodic.empty()) return dataset->description.periodic;
+    }
+    return {};
+  }
 
   std::string line_for(Json json, uint32_t timestep) const {
     const Dataset& dataset = datasets_[0]->description;
@@ -326,7 +360,7 @@ class Reducer {
   std::vector<DatasetPtr> datasets_;
   std::vector<uint32_t> timesteps_;
   std::array<Magnitudes, kMaxReducedFields> magnitudes_;  // By field, in this timestep.
-  bool has_faint_pixel_ = false;                          // Likewise, among those that underflow may have reached.
+  double share_done_ = 0;                                 // It does not fall when a pass is repeated.
   size_t passes_ = 1;
   double passes_done_ = 0;
 };

@@ -34,6 +34,10 @@ void set_centre(wire::BinAxis& axis, const Vec3& centre) {
   axis.mutable_centre()->Assign(centre.begin(), centre.end());
 }
 
+void set_wraps(wire::BinAxis& radii, std::string_view periodic) {
+  for (const char axis : {'x', 'y', 'z'}) radii.add_wraps(periodic.find(axis) != std::string_view::npos);
+}
+
 bool rises(const google::protobuf::RepeatedField<double>& edges) {
   return std::isfinite(*edges.rbegin() - edges[0]) &&
          std::ranges::adjacent_find(edges, [](double a, double b) { return !(a < b); }) == edges.end();
@@ -62,7 +66,10 @@ std::array<double, 2> reach_of(const wire::BinAxis& axis, const wire::Reduction&
   const Box bounds = box_of(reduction).bounds(geometry);
   if (axis.by() != wire::BinAxis::RADIUS) return {bounds.min[axis.by()], bounds.max[axis.by()]};
   Vec3 farthest{};
-  for (int n = 0; n < 3; ++n) farthest[n] = std::max(axis.centre(n) - bounds.min[n], bounds.max[n] - axis.centre(n));
+  for (int n = 0; n < 3; ++n) {
+    farthest[n] = std::max(axis.centre(n) - bounds.min[n], bounds.max[n] - axis.centre(n));
+    farthest[n] = std::min(farthest[n], period_of(axis, geometry, n) / 2);
+  }
   double radius = length(farthest);
   if (std::ranges::equal(reduction.sphere().centre(), axis.centre()))
     radius = std::min(radius, reduction.sphere().edges(1));
@@ -234,8 +241,9 @@ ReductionRequest::Bins ReductionRequest::read_bins(const JsonField& entry) {
   return read;
 }
 
-wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry) {
+wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry, std::string_view periodic) {
   wire::Reduction reduction = request.reduction;
+  if (reduction.has_sphere()) set_wraps(*reduction.mutable_sphere(), periodic);
   *reduction.mutable_geometry() = to_wire(geometry);
   const auto level = static_cast<Level>(reduction.level());
   const IndexBox all = geometry.voxels_of(geometry.grid(), level);
@@ -262,9 +270,10 @@ wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry
   return reduction;
 }
 
-wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction& reduction,
+wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction& reduction, std::string_view periodic,
                        std::optional<std::array<double, 2>> values) {
   wire::BinAxis axis = bins.axis;
+  if (axis.by() == wire::BinAxis::RADIUS) set_wraps(axis, periodic);
   if (axis.by() == wire::BinAxis::RADIUS && axis.centre().empty()) {
     const Geometry geometry = from_wire(reduction.geometry());
     const Box volume = geometry.bounds_of(geometry.grid());

@@ -53,11 +53,11 @@ struct ReductionRequest {
 // Empty for "all".
 std::vector<uint32_t> timesteps_of(const JsonField& field);
 
-// Fills in the geometry and the box. Throws a bad_input Fault if no voxel is in the box.
-wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry);
+// Fills in the geometry, the box and how a sphere wraps. Throws a bad_input Fault if no voxel is in the box.
+wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry, std::string_view periodic);
 
 // Sets the edges. `values` is the lowest and the highest that count, for an axis by value without a range.
-wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction& reduction,
+wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction& reduction, std::string_view periodic,
                        std::optional<std::array<double, 2>> values = std::nullopt);
 
 }  // namespace dlvr

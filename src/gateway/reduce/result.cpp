@@ -51,7 +51,8 @@ Json place_of(const Geometry& geometry, Level level, const Extreme& extreme) {
 
 }  // namespace
 
-Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, const Totals& totals) {
+Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, const Totals& totals,
+             const Magnification& magnified) {
   const Geometry geometry = from_wire(reduction.geometry());
   const auto level = static_cast<Level>(reduction.level());
   const double volume = std::ldexp(geometry.spacing[0] * geometry.spacing[1] * geometry.spacing[2], 3 * level);
@@ -62,13 +63,13 @@ Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, 
   const auto add = [&](const char* key, auto get) { json[key] = by_bin(reduction, bins, get); };
   for (const wire::BinAxis& axis : reduction.axes()) json["bins"].push_back(to_json(request, axis));
   add("count", [](const BinSums& bin) { return bin.count; });
-  if (reduction.has_weight()) add("weight", [](const BinSums& bin) { return bin.weights; });
+  if (reduction.has_weight()) add("weight", [&](const BinSums& bin) { return bin.weights / magnified.weights; });
   if (request.kind == ReductionRequest::Kind::histogram) return json;
-  add("min", [](const BinSums& bin) { return double{bin.low}; });
-  add("max", [](const BinSums& bin) { return double{bin.high}; });
-  add("mean", mean_of);
-  add("std", deviation_of);
-  add("integral", [volume](const BinSums& bin) { return bin.values * volume; });
+  add("min", [&](const BinSums& bin) { return bin.low / magnified.values; });
+  add("max", [&](const BinSums& bin) { return bin.high / magnified.values; });
+  add("mean", [&](const BinSums& bin) { return mean_of(bin) / magnified.values; });
+  add("std", [&](const BinSums& bin) { return deviation_of(bin) / magnified.values; });
+  add("integral", [&](const BinSums& bin) { return bin.values / magnified.values / magnified.weights * volume; });
   if (request.kind == ReductionRequest::Kind::profile) return json;
   json["min_at"] = place_of(geometry, level, totals.lowest);
   json["max_at"] = place_of(geometry, level, totals.highest);

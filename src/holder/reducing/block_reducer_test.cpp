@@ -59,6 +59,9 @@ std::optional<size_t> plain_bin(const wire::BinAxis& axis, const Index3& voxel) 
   double key = axis.by() < 3 ? at[axis.by()] : value_at(static_cast<int>(axis.field()), voxel);
   if (axis.by() == wire::BinAxis::RADIUS) {
     at = at - Vec3{{axis.centre(0), axis.centre(1), axis.centre(2)}};
+    for (int n = 0; n < axis.wraps_size(); ++n) {
+      if (axis.wraps(n)) at[n] = std::remainder(at[n], kGeometry.shape[n] * kGeometry.spacing[n]);
+    }
     key = std::sqrt(dot(at, at));
   }
   const auto& edges = axis.edges();
@@ -162,6 +165,22 @@ class Dice {
 
   std::mt19937 random_;
 };
+
+TEST(BlockReducer, SpheresAndShellsReachAcrossPeriodicFaces) {
+  for (int seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    wire::Reduction reduction = Dice(seed).reduction();
+    const auto wrap = [&](wire::BinAxis& radii) {
+      for (int axis = 0; axis < 3; ++axis) radii.add_wraps(((1 + seed % 7) >> axis & 1) != 0);
+    };
+    if (reduction.has_sphere()) {
+      wrap(*reduction.mutable_sphere());
+      reduction.mutable_sphere()->set_edges(1, 1 + seed % 15);
+    }
+    std::ranges::for_each(*reduction.mutable_axes(), wrap);
+    ASSERT_NO_FATAL_FAILURE(expect_plain_result(reduction, reduced(reduction, blocks_to_reduce(reduction))));
+  }
+}
 
 TEST(BlockReducer, AgreesWithAPlainLoopAndHasTheSameBitsOnEveryProcessor) {
   for (int seed = 0; seed < 300; ++seed) {

@@ -65,7 +65,7 @@ class UploadOptions {
   std::string name_, beside_, part_ = "0/1";
   std::optional<int> block_;
   std::vector<double> origin_, spacing_, times_;
-  std::optional<std::string> field_, units_, length_units_, time_units_;
+  std::optional<std::string> field_, units_, length_units_, time_units_, periodic_;
   std::optional<uint32_t> timesteps_, first_timestep_;
   unsigned threads_;
   uint64_t memory_mb_;
