@@ -30,6 +30,8 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
   description.beside = record.beside();
   description.expression = record.expression();
   description.arithmetic = record.arithmetic();
+  description.copied_from = record.copied_from();
+  description.rounded_timesteps = record.has_rounded_timesteps() ? record.rounded_timesteps() : record.timesteps();
   description.inputs = {record.inputs().begin(), record.inputs().end()};
   if (record.has_conversion()) {
     const record::Conversion& how = record.conversion();
@@ -114,6 +116,8 @@ std::string DatasetEntry::encode() const {
   record.set_beside(description.beside);
   record.set_expression(description.expression);
   record.set_arithmetic(description.arithmetic);
+  record.set_copied_from(description.copied_from);
+  record.set_rounded_timesteps(description.rounded_timesteps);
   record.mutable_inputs()->Add(description.inputs.begin(), description.inputs.end());
   record.set_family(family);
   if (!stamp.edits.empty()) *record.mutable_stamp() = to_wire(stamp);

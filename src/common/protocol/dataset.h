@@ -25,6 +25,8 @@ struct Dataset {
   std::vector<DatasetId> inputs;         // and from these.
   uint32_t arithmetic = 0;               // The version that derives it. Only the catalog knows it.
   std::string periodic;                  // The axes along which the volume repeats, in order, such as "xz".
+  DatasetId copied_from = 0;             // If it began as a copy. Only the catalog knows it.
+  uint32_t rounded_timesteps = 0;        // So many are of 0.5.0 or earlier, and may have rounded margins. Likewise.
   bool operator==(const Dataset&) const = default;
 };
 
