@@ -35,6 +35,19 @@ inline const std::string kLost = kDirectory + "lost";  // Empty. It is recoverin
 inline const std::string kWriteOffs = kDirectory + "write-offs";  // record::WriteOffs
 // Random. It changes whenever the catalog may have gone back: see recovering.h.
 inline const std::string kGeneration = kDirectory + "generation";
+// Random. It changes with each known loss. Until the first there is no such key, and the epoch is 0.
+inline const std::string kEpoch = kDirectory + "epoch";
+inline const std::string kEpochs = kDirectory + "epochs/";  // + each epoch that has begun, in decimal: empty
+// + "DATASET/": empty. It is of the present epoch, but a holder has shown that the catalog had forgotten some of it.
+inline const std::string kSealed = kDirectory + "sealed/";
+// While the catalog recovers from a known loss: the names of the site's holders, a line each. Empty until the operator
+// has given them.
+inline const std::string kHolderList = kDirectory + "holder-list";
+// + a holder's name: empty. The operator says that its folder is this cluster's. It goes when the holder has joined.
+inline const std::string kAdopted = kDirectory + "adopted/";
+// Empty. The catalog is from a back-up that names no authority, so it may be another cluster's. Holders learn nothing
+// from it until one has a dataset in common with it, or the operator adopts it.
+inline const std::string kUnadopted = kDirectory + "unadopted";
 // Empty. Since the loss, too few holders have told which datasets were deleted.
 inline const std::string kNamesInDoubt = kDirectory + "names-in-doubt";
 // + "DATASET/": some holders knew it as deleted. Empty until `dlvr recover` has said so.

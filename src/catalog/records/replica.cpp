@@ -1,6 +1,8 @@
 #include "catalog/records/replica.h"
 
 #include <cstdlib>
+#include <iterator>
+#include <sstream>
 
 #include "catalog/records/keys.h"
 #include "common/protocol/convert.h"
@@ -42,7 +44,7 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
   }
   return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), record.cluster_edge(),
                                                      entry.value, record.appended(), entry.created, record.family(),
-                                                     from_wire(record.stamp())});
+                                                     from_wire(record.stamp()), record.epoch()});
 }
 
 User decode_user(const std::string& /*hash*/, const KeyValue& entry) {
@@ -120,6 +122,7 @@ std::string DatasetEntry::encode() const {
   record.set_rounded_timesteps(description.rounded_timesteps);
   record.mutable_inputs()->Add(description.inputs.begin(), description.inputs.end());
   record.set_family(family);
+  record.set_epoch(epoch);
   if (!stamp.edits.empty()) *record.mutable_stamp() = to_wire(stamp);
   record.set_appended(appended);
   record.set_cluster_edge(cluster_edge);
@@ -153,6 +156,21 @@ void Directory::apply(const KeyValue& change) {
     has_names_in_doubt = !change.deleted;
   } else if (change.key == keys::kGeneration) {
     generation = std::strtoull(change.value.c_str(), nullptr, 10);
+  } else if (change.key == keys::kUnadopted) {
+    is_unadopted = !change.deleted;
+  } else if (change.key == keys::kEpoch) {
+    epoch = std::strtoull(change.value.c_str(), nullptr, 10);
+  } else if (change.key.starts_with(keys::kEpochs)) {
+    epochs.insert(std::strtoull(change.key.c_str() + keys::kEpochs.size(), nullptr, 10));
+  } else if (const std::optional<DatasetId> sealed_id = keys::parse_dataset(keys::kSealed, change.key)) {
+    sealed.insert(*sealed_id);
+  } else if (change.key == keys::kHolderList) {
+    std::istringstream lines(change.value);
+    holder_list.emplace(std::istream_iterator<std::string>(lines), std::istream_iterator<std::string>());
+    if (change.deleted) holder_list.reset();
+  } else if (change.key.starts_with(keys::kAdopted)) {
+    adopted.insert(change.key.substr(keys::kAdopted.size()));
+    if (change.deleted) adopted.erase(change.key.substr(keys::kAdopted.size()));
   } else if (change.key.starts_with(keys::kAuthorities)) {
     authorities.insert(std::strtoull(change.key.c_str() + keys::kAuthorities.size(), nullptr, 10));
   } else if (change.key == keys::kWriteOffs) {

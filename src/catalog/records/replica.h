@@ -27,6 +27,7 @@ struct DatasetEntry {
   Revision created = 0;   // Under its present name.
   DatasetId family = 0;   // See families.h. 0 if it was put beside none.
   DatasetStamp stamp;
+  uint64_t epoch = 0;  // In which it was created.
 };
 
 using DatasetPtr = std::shared_ptr<const DatasetEntry>;
@@ -62,8 +63,12 @@ struct Directory {
   Revision repair_revision = 0;
   std::optional<record::Recovering> recovering;  // See catalog/records/recovering.h.
   Revision recovering_revision = 0, recovered_revision = 0;
-  bool is_lost = false, has_names_in_doubt = false;
-  uint64_t generation = 0;
+  bool is_lost = false, has_names_in_doubt = false, is_unadopted = false;
+  uint64_t generation = 0, epoch = 0;
+  std::set<uint64_t> epochs;
+  std::set<DatasetId> sealed;                        // See keys::kSealed.
+  std::optional<std::set<std::string>> holder_list;  // See keys::kHolderList.
+  std::set<std::string> adopted;
   std::set<uint64_t> authorities;
   record::WriteOffs write_offs;
   std::map<std::string, bool> former_marks;  // By key: whether it tells of a loss.

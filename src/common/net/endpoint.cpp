@@ -133,7 +133,8 @@ struct Endpoint::State {
   asio::io_context& loop_of(IoThread* thread) const { return thread ? thread->loop() : loop; }
 
   bool is_shut_out(const Identity& peer) const {
-    return revoked.contains(peer.name) || (peer.role == Role::holder && revoked_holders.contains(peer.name));
+    return revoked.contains(peer.name) ||
+           (peer.role == Role::holder && (revoked_holders.contains(peer.name) || kept_out.contains(peer.name)));
   }
 
   void hang_up_on_revoked() {
@@ -361,7 +362,7 @@ struct Endpoint::State {
   const uint64_t run = random_id();
   IoThreads* io_threads = nullptr;  // Only a gateway has them.
   Errands* errands = nullptr;
-  std::set<std::string> revoked, revoked_holders;
+  std::set<std::string> revoked, revoked_holders, kept_out;
   GrantClocks grant_clocks;
   std::vector<std::function<void(const ConnectionPtr&)>> accept_observers;
   std::list<std::shared_ptr<TlsConnection>> connections;
@@ -485,6 +486,11 @@ void Endpoint::revoke(const std::string& name) {
 
 void Endpoint::revoke_holder(const std::string& name) {
   if (state_->revoked_holders.insert(name).second) state_->hang_up_on_revoked();
+}
+
+void Endpoint::keep_out(std::set<std::string> holders) {
+  state_->kept_out = std::move(holders);
+  if (!state_->kept_out.empty()) state_->hang_up_on_revoked();
 }
 
 const GrantClocks& Endpoint::grant_clocks() const { return state_->grant_clocks; }

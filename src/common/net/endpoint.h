@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <stop_token>
 #include <string>
 
@@ -102,6 +103,8 @@ class Endpoint {
   bool is_revoked(const std::string& name) const;
   // The same, but a node of another role may have the name.
   void revoke_holder(const std::string& name);
+  // The same for just these holders, until the next call.
+  void keep_out(std::set<std::string> holders);
 
  private:
   struct State;
