@@ -37,13 +37,15 @@ _DESCRIPTION_KEYS = (
     "times",
     "timesteps",
     "beside",
+    "periodic",
 )
+_SETS_OF_AXES = "x", "y", "z", "xy", "xz", "yz", "xyz"
 _MOVIE_EXAMPLE = """example:
   python3 -m dlvr movie --dir cluster --frames 96 -o tour.mp4 far.png near.png inside.png"""
 
 _READING_KEYS = (
-    *("array", "first_axis_is_time", "axes", "scale", "offset", "origin", "spacing", "sparse"),
-    *("join", "ranks", "offsets", "ghost_cells", "spherical", "side", "low", "high"),
+    *("array", "first_axis_is_time", "axes", "scale", "offset", "origin", "spacing", "sparse", "ignore_checksum"),
+    *("join", "part_count", "ranks", "offsets", "ghost_cells", "spherical", "side", "low", "high"),
 )
 
 
@@ -146,11 +148,13 @@ def _add_ingest(commands: Any) -> None:
     add("--first-axis-is-time", action="store_true", help="the array is (t, z, y, x)")
     add("--axes", choices=ORDERS, help="the array's axes in order (default: as they are named, or zyx)")
     add("--fill", type=float, action="append", default=[], help="a stored value that means no data")
-    add("--sparse", action="store_true", help="parts that seem never to have been written are a true background")
+    add("--sparse", action="store_true", help="absent chunks and holes in the file are meant, and no damage")
+    add("--ignore-checksum", action="store_true", help="load FITS whose DATASUM is out of date")
     add("--scale", type=nonzero, help="multiply the values by this, to bring them into float32's range")
     add("--offset", type=finite, help="then add this, to take away a background that hides small changes")
     add("--beside", help="keep it on this dataset's holders, and take that one's grid and times by default")
     add("--join", action="store_true", help="files of one time are parts of one volume, placed by their coordinates")
+    add("--part-count", type=int, metavar="N", help="join so many parts for each moment")
     add("--ranks", type=counts, metavar="X,Y,Z", help="join so many parts along each axis, as listed with x fastest")
     add("--offsets", metavar="NAME", help="join by this attribute, which has each part's first cell: x, y, z")
     add("--ghost-cells", type=int, help="join after cutting so many cells off each side of each part")
@@ -161,6 +165,7 @@ def _add_ingest(commands: Any) -> None:
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")
     add("--origin", type=numbers, metavar="X,Y,Z", help="the volume's low corner (default: the file's, or 0,0,0)")
     add("--spacing", type=numbers, metavar="X,Y,Z", help="a voxel's size (default: the file's, or 1,1,1)")
+    add("--periodic", choices=_SETS_OF_AXES, help="the axes along which the volume repeats, so that spheres wrap")
     add("--field", help="what the values measure, such as density")
     add("--units", help="the values' units, such as g/cm^3")
     add("--length-units", help="those of the origin and the spacing, such as km")

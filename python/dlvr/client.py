@@ -29,7 +29,16 @@ from .series import as_stated, as_volumes, describe, describe_appended
 from .slices import Slice, level_for_plane, read_slice
 from .snapshot import Snapshot
 from .stream import Stream
-from .upload import Progress, Upload, call_patiently, find_dataset, make_room, times_of, with_time_units
+from .upload import (
+    Progress,
+    Upload,
+    call_patiently,
+    compare_repeated,
+    find_dataset,
+    make_room,
+    times_of,
+    with_time_units,
+)
 from .volume import Sliceable, Volume
 from .voxels import READ_TIMEOUT_S, Triple, Voxels, all_ready, as_lengths, read_voxels, timestep_path, voxels_meeting
 
@@ -234,7 +243,8 @@ class Client(Reductions):
         saved blocks again (only a sample with compare_all=False), and raises Refused if their values differ.
         `progress` is a bar on standard error, or a function of the blocks saved and the blocks in all.
         """
-        volumes = as_volumes(timesteps, description)
+        is_numbered = description.get("timesteps", len(timesteps)) > len(timesteps) or first_timestep > 0
+        volumes = as_volumes(timesteps, description, needs_times=not (is_numbered or description.get("beside")))
         dataset = describe(name, volumes, first_timestep, description)
         snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
         dataset = call_patiently(self._gateways, "PUT", dataset_path(name), as_stated(dataset, description))
@@ -260,16 +270,21 @@ class Client(Reductions):
         """
         description |= {} if time is None else {"times": [time]}
         description = with_time_units(self._gateways, name, description)
-        volumes = as_volumes(timesteps, description, lambda: times_of(self._gateways, name))
+        volumes = as_volumes(
+            timesteps, description, lambda: times_of(self._gateways, name), needs_times=first_timestep is None
+        )
         request = describe_appended(volumes, first_timestep, description)
         known = find_dataset(self._gateways, name, may_be_new=not first_timestep)
         dataset = known or describe(name, volumes, 0, description | ({} if first_timestep is None else {"times": []}))
         snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
+        compared = compare_repeated(self._gateways, known, request, snapshots, progress, compare_all) if known else {}
         dataset = make_room(self._gateways, request, None if known else as_stated(dataset, description), name)
+        if known and known["id"] != dataset["id"]:
+            compared = {}
         if dataset["block"] != snapshots[0].block:  # It has another dataset's, or another loader's.
             snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
         numbered = dict(enumerate(snapshots, dataset["first_timestep"]))
-        return Upload(self._gateways, dataset, progress).run(numbered, compare_all)
+        return Upload(self._gateways, dataset, progress).run(numbered, compare_all, compared)
 
     def derive(
         self,

@@ -8,7 +8,7 @@ import re
 _WORDS_OF_TIME = "t|time|timestep|step|it|iter|iteration|cycle|frame|snap|snapshot|dump|output"
 _LETTERS = "a-z\x80-\U0010ffff"
 _NO_WORD = re.compile(
-    r"(time_?level|(?:component|dust|fluid|level|material|phase|species|type)[_/]?\d+)|\de[-+]\d|[^/a-z]",
+    r"(time_?level|(?:component|dust|extension|fluid|level|material|phase|species|type)[_/]?\d+)|\de[-+]\d|[^/a-z]",
     re.IGNORECASE | re.ASCII,
 )
 

@@ -59,6 +59,14 @@ class Piece:
             for cut, size in zip(self.box, self.shape, strict=True)
         )
 
+    @property
+    def without_margin(self) -> Box:
+        """Where the blocks' own voxels lie among its `voxels`."""
+        cuts = zip(self.box, self.voxels, strict=True)
+        return tuple(
+            slice(own.start * self.block - outer.start, own.stop * self.block - outer.start) for own, outer in cuts
+        )
+
     def within(self, whole: Piece) -> Box:
         """Where its voxels lie among those of a larger piece."""
         cuts = zip(self.voxels, whole.voxels, strict=True)

@@ -21,7 +21,6 @@ if TYPE_CHECKING:
 _BLOCKS = 16, 32, 64, 128, 256
 _USUAL_MOST_BLOCKS = 32768
 _LONGEST_LABEL = 256
-_MOST_STEPS_AHEAD = 2
 _NUMBER = re.compile(r"(\d+(?:\.\d+)?)")
 _PART = re.compile(
     r"(?<![a-z])(?:cpu|rank|proc|processor|(?<=\.)grid|block|tile|patch|piece)[-_.=]?(\d+)", re.IGNORECASE
@@ -39,35 +38,32 @@ def _bare(stated: Json, volumes: Sequence[Volume]) -> Json:
     return stated
 
 
-def _require_no_doubtful_time(volumes: Sequence[Volume], earlier_times: Callable[[], Sequence[float]]) -> None:
-    """What might be a time of day is the run's if it lies among its other times, or follows them at their pace."""
-    if not (doubtful := [volume for volume in volumes if volume.doubt_of_time]):
-        return
-    sure = {*earlier_times(), *(it.time for it in volumes if it.time is not None and not it.doubt_of_time)}
-    for time, volume in sorted(((it.time or 0, it) for it in doubtful), key=lambda pair: pair[0]):
-        pace = max((later - earlier for earlier, later in itertools.pairwise(sorted(sure))), default=0)
-        if not sure or not min(sure) <= time <= max(sure) + _MOST_STEPS_AHEAD * pace:
+def _require_one_date(volumes: Sequence[Volume]) -> None:
+    """Among times that are not tied to their files' dates by their units."""
+    timed = [volume for volume in volumes if volume.time is not None]
+    dated = next((volume for volume in timed if volume.has_unrecorded_clock), None)
+    if dated and (other := next((volume for volume in timed if volume.source.date != dated.source.date), None)):
+        raise BadVolume(
+            f"{dated.name} and {other.name} state different dates, and their times may count from those or from the "
+            "start of the run. Give the times with --times, or times=."
+        )
+
+
+def _require_clear_times(volumes: Sequence[Volume], earlier_times: Callable[[], Sequence[float]]) -> None:
+    """Refuses a time that has two readings."""
+    for volume in volumes:
+        if volume.doubt_of_time:
             raise BadVolume(f"{volume.name}: {volume.doubt_of_time}")
-        sure.add(time)
+    unsure = [volume for volume in volumes if volume.time is not None and volume.has_unrecorded_clock]
+    # A time that the dataset has already shows that the clock is the same, since that timestep's values are compared.
+    if unsure and (earlier := set(earlier_times())) and earlier.isdisjoint(it.time for it in unsure):
+        raise BadVolume(
+            f"{unsure[0].name}: its time, {unsure[0].time}, rests on a date or an offset in its header, and the "
+            "dataset's may rest on another. Give its time on the dataset's clock with --times, or times=."
+        )
 
 
-def _counted_from_their_dates(volumes: list[Volume]) -> list[Volume]:
-    """A bare time may or may not count from its file's date. It does if it would otherwise contradict the dates."""
-    clocks = [(it.time_units or "s") + it.source.date for it in volumes]
-    own = [it.time for it in volumes if it.time is not None and it.has_arrays_time and " since " not in it.time_units]
-    if len(own) < len(volumes) or len({it.source.date for it in volumes}) < 2:
-        return volumes
-    recounted = (
-        time if clock == clocks[0] else counted_like(time, clock, clocks[0])
-        for time, clock in zip(own, clocks, strict=True)
-    )
-    times = [time for time in recounted if time is not None]
-    if len(times) < len(own) or [time for _, time in sorted(zip(times, own, strict=True))] == sorted(set(own)):
-        return volumes
-    return [it.dated(time, volumes[0].time_units) for it, time in zip(volumes, times, strict=True)]
-
-
-def _on_one_clock(volumes: list[Volume], stated: Json, earlier_times: Callable[[], Sequence[float]]) -> list[Volume]:
+def _on_one_clock(volumes: list[Volume], stated: Json) -> list[Volume]:
     """Times from other dates are brought to the first's. Those from no stated start count only if they carry on."""
     units = volumes[0].time_units if volumes else ""
     recounted = [counted_like(it.time, it.time_units, units) if it.time is not None else None for it in volumes]
@@ -76,32 +72,38 @@ def _on_one_clock(volumes: list[Volume], stated: Json, earlier_times: Callable[[
     differ = len(set(times)) == len(volumes) and len({it.source.date for it in volumes}) == 1
     agree = differ and (times == sorted(times) or not all(it.may_count_from_own_start for it in volumes))
     is_placeholder = times == [0] and volumes[0].is_only_moment
-    if any(it.may_count_from_own_start and it.source.date for it in volumes) and (earlier := set(earlier_times())):
-        agree = agree and not earlier.isdisjoint(times)  # A dataset keeps no date, so only a repeated load fits.
     if agree and not is_placeholder and "times" not in stated:
         return volumes
     return [it.dated(None, "") if it.may_count_from_own_start else it for it in volumes]
 
 
 def as_volumes(
-    timesteps: Sequence[Sliceable | Volume], stated: Json, earlier_times: Callable[[], Sequence[float]] = tuple
+    timesteps: Sequence[Sliceable | Volume],
+    stated: Json,
+    earlier_times: Callable[[], Sequence[float]] = tuple,
+    *,
+    needs_times: bool = True,
 ) -> list[Volume]:
     """In the order of their own times, if they all have one. What is `stated` holds for each.
 
-    `earlier_times` gives those of the dataset that they are appended to.
+    `earlier_times` gives those of the dataset that they are appended to. Timesteps that are loaded by their numbers, or
+    beside another dataset, can do without times, so a doubtful one is then left out.
     """
     place = {"spacing": stated["spacing"]} if stated.get("spacing") is not None else {}
     if stated.get("origin") is not None:
         place["origin"] = 0, 0, 0  # So that none is looked for. The true one follows, with its units.
     volumes = [(it if isinstance(it, Volume) else Volume(it, **place)).restated(stated) for it in timesteps]
-    volumes = _on_one_clock(_counted_from_their_dates(volumes), stated, earlier_times)
+    volumes = _on_one_clock(volumes, stated)
+    if "times" not in stated:
+        _require_one_date(volumes)
+    if "times" not in stated and needs_times:
+        _require_clear_times(volumes, earlier_times)
     times = [volume.time for volume in volumes if volume.time is not None]
     units = {respelled(volume.time_units): volume.time_units for volume in volumes}.values()
     if len(times) == len(volumes) and len(units) > 1 and "times" not in stated:
         cure = "Give --time-units or --times (time_units= or times=)"
         raise BadVolume(f"the arrays count time differently, in {sorted(units)}. {cure}.")
     if "times" not in stated:
-        _require_no_doubtful_time(volumes, earlier_times)
         _require_other_moments(volumes)
     if len(times) < len(volumes) or len(units) > 1 or len(set(times)) == 1:
         _require_listed_in_time(volumes, stated)
@@ -201,9 +203,11 @@ def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
     if not named and "field" not in stated:  # Then a group names its array, as an extension of FITS does.
         groups = [volume.group for volume in volumes if volume.group]
         strangers = [group for group in groups if field_match_of(group, groups[0]) == FieldMatch.OTHER]
+    if named and (unnamed := [volume for volume in volumes if volume.group and not volume.field]):
+        groups, strangers = [named[0].group or named[0].field], [unnamed[0].group]
     if strangers:
         raise BadVolume(
-            f"one array is in the group {groups[0]!r} and another in {strangers[0]!r}, but a dataset is one "
+            f"one array is in {groups[0]!r} and another in {strangers[0]!r}, but a dataset is one "
             "field. If they are the same, name it with --field, or field=."
         )
     if others:

@@ -56,7 +56,7 @@ def main() -> None:
 
     try:
         stated = (request := next(requests))["stated"]
-        volumes = as_volumes(_open(sys.argv[1:], request), stated, earlier_times)
+        volumes = as_volumes(_open(sys.argv[1:], request), stated, earlier_times, needs_times=request["needs_times"])
         dataset = describe("files", volumes, 0, stated | ({"times": []} if "times" in stated else {}))
         for volume in volumes:
             volume.survey()

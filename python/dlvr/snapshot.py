@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import zlib
 
 import numpy as np
@@ -19,9 +20,26 @@ class Snapshot:
     def __init__(self, volume: Volume, block: int) -> None:
         """Raises BadVolume for one that cannot be read, or that float32 would lose."""
         self.volume, self.block = volume, block
+        self._checksums: list[int] = []
+        self._zeros = self._without_data = 0
+        pieces = pieces_of(volume.shape, block)
+
+        def note(values: npt.NDArray[np.float32]) -> None:
+            own = values[pieces[len(self._checksums)].without_margin]
+            self._zeros += np.count_nonzero(own == 0)
+            self._without_data += own.size - np.count_nonzero(np.isfinite(own))
+            self._checksums.append(zlib.crc32(values.data))
+
         forget_small_pieces()
-        self._checksums = volume.survey(piece.voxels for piece in pieces_of(volume.shape, block))
+        volume.survey((piece.voxels for piece in pieces), note)
         forget_small_pieces()
+
+    @property
+    def shares(self) -> str:
+        """As `dlvr ingest` says it. Only the user can tell true zeros from those that a writer left in a file."""
+        voxels = math.prod(self.volume.shape)
+        zeros, none = (100 if n == voxels else min(100 * n / voxels, 99.9) for n in (self._zeros, self._without_data))
+        return f"{zeros:.3g}% of the voxels are zero, and {none:.3g}% have no data"
 
     def read(self, number: int, voxels: tuple[slice, ...]) -> npt.NDArray[np.float32]:
         """The piece with this number, which has these voxels."""

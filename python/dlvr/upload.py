@@ -98,6 +98,36 @@ def make_room(gateways: Gateways, request: Json, new_dataset: Json | None, name:
     return call_patiently(gateways, "POST", f"{dataset_path(name)}/timesteps?dataset_id={meant}", request)
 
 
+def compare_repeated(
+    gateways: Gateways,
+    dataset: Json,
+    request: Json,
+    snapshots: Sequence[Snapshot],
+    progress: bool | Progress,
+    compare_all: bool,
+) -> dict[int, Any]:
+    """A dataset never shrinks. So an append that begins with timesteps that it has compares those before it adds any.
+
+    Gives their saved blocks.
+    """
+    if "times" in request:
+        # Like the gateway, it allows a time to be one bit off.
+        first = request["times"][0]
+        count = len(list(itertools.dropwhile(lambda time: math.nextafter(time, first) != first, dataset["times"])))
+        repeated = request | {"times": request["times"][:count]}
+    else:
+        count = dataset["timesteps"] - request["first_timestep"]
+        repeated = request | {"count": count}
+    if not 0 < count < len(snapshots):
+        return {}
+    # This asks whether the rest of the request fits. Fill values would go on record.
+    repeated["conversion"] = {key: value for key, value in request["conversion"].items() if key != "fills"}
+    path = f"{dataset_path(dataset['name'])}/timesteps?dataset_id={dataset['id']}"
+    first = call_patiently(gateways, "POST", path, repeated)["first_timestep"]
+    upload = Upload(gateways, dataset, progress is True)
+    return upload.compare(dict(enumerate(snapshots[:count], first)), compare_all)
+
+
 def _in_turns(unsaved: Set[int], is_untouched: bool) -> list[Set[int]]:
     """Another loader may be saving another array in this timestep. One block in the middle goes first, which stops the
     loser before it has saved anything. The last block goes last, so that a mixture can never become ready.
@@ -174,13 +204,24 @@ class Upload:
         self._calls_at_once = _FIRST_CALLS
         self._last_saved = -math.inf
 
-    def run(self, snapshots: Mapping[int, Snapshot], compare_all: bool) -> Json:
-        """Gives the dataset's description, once every block is saved in it."""
+    def compare(self, snapshots: Mapping[int, Snapshot], compare_all: bool) -> dict[int, Any]:
+        """Gives each timestep's saved blocks, and raises Refused if any has other values."""
+        with self._counter(self._pieces[0].ids.size * len(snapshots)) as count:
+            return {number: self._compare(number, snapshots[number], compare_all, count) for number in snapshots}
+
+    def run(self, snapshots: Mapping[int, Snapshot], compare_all: bool, compared: Mapping[int, Any] = {}) -> Json:
+        """Gives the dataset's description, once every block is saved in it. `compared` is what compare() gave."""
         if self._progress is True:
             print(_understood(self._dataset, next(iter(snapshots.values())).volume, list(snapshots)), file=sys.stderr)
+            for number, snapshot in snapshots.items():
+                print(f"timestep {number}: {snapshot.shares}", file=sys.stderr)
         blocks = range(self._pieces[0].ids.size)
         with self._counter(len(blocks) * len(snapshots)) as count:
-            saved = {number: self._compare(number, snapshots[number], compare_all, count) for number in snapshots}
+            saved = dict(compared)
+            if saved:
+                count(sum(map(len, saved.values())))
+            for number in sorted(snapshots.keys() - saved.keys()):
+                saved[number] = self._compare(number, snapshots[number], compare_all, count)
             for number, snapshot in snapshots.items():
                 *turns, last = _in_turns(set(blocks).difference(saved[number].tolist()), not saved[number].size)
                 for turn in turns:

@@ -8,8 +8,7 @@ import math
 import operator
 import os
 import warnings
-import zlib
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -29,8 +28,12 @@ __all__ = ["Sliceable", "Volume", "as_numpy"]
 _PIECE_SHAPE = (64, 128, 512)
 
 _INCOMPLETE = (
-    "it is incomplete: all or part of its array was never written, or not copied. If what it holds there is a true "
-    "background, give --sparse, or sparse=True."
+    "it is incomplete: part of its array was never written, or not copied. {} If it is meant to be so, give --sparse, "
+    "or sparse=True."
+)
+_WRONG_CHECKSUM = (
+    "it does not match its checksum, DATASUM. Copy it again. If its values were changed on purpose and saved with the "
+    "old header, as astropy does by default, give --ignore-checksum, or ignore_checksum=True."
 )
 
 # Each kind of unit, with what is measured in it. The first of those can name it.
@@ -112,7 +115,8 @@ class Volume:
     time: float | None = None
     length_units: str = ""
     time_units: str = ""
-    sparse: bool = False  # Parts that hold only the fill value are a background, and no sign of an unfinished file.
+    sparse: bool = False  # Absent chunks and holes are meant, and read as the format's library reads them.
+    ignore_checksum: bool = False
 
     def __post_init__(self) -> None:
         if isinstance(self.array, Volume):
@@ -123,6 +127,8 @@ class Volume:
             raise BadVolume(
                 f"the array holds {source.array.dtype}, but a dataset is one real field. Upload one part of it."
             )
+        if source.has_wrong_checksum and not self.ignore_checksum:
+            raise BadVolume(_WRONG_CHECKSUM)
         self.path = source.path  # Of its file, if that is known.
         self.name = source.name
         self.kept_axes = self._find_axes()
@@ -133,7 +139,7 @@ class Volume:
         self._find_place()
         self._own_time, self.time_units = source.time_at(self.at)
         self.time, self.units = self._own_time, ""
-        self.doubt_of_time = source.doubt_of_time
+        self.doubt_of_time, self.has_unrecorded_clock = source.doubt_of_time, source.has_unrecorded_clock
         self.may_count_from_own_start = any(axis.has_own_start for axis in source.axes)
         # The units that the user has named, and those that the present numbers are known to be in.
         self._named: Mapping[str, str] = {}
@@ -199,7 +205,7 @@ class Volume:
         if self.has_arrays_time and "time" not in stated:
             own["_own_time"] = own["time"]
         if "time" in stated:
-            own["doubt_of_time"], own["may_count_from_own_start"] = "", False
+            own.update(doubt_of_time="", may_count_from_own_start=False, has_unrecorded_clock=False)
         own |= {key: stated[key] for key in ("fill_values", "scale", "offset") if key in stated}
         own["total_scale"] = self._scale_to(named.get("units", ""), own["scale"], own["offset"])
         own["_encoding"] = self._encoding_with(own["fill_values"], own["total_scale"], own["offset"] or 0)
@@ -285,13 +291,13 @@ class Volume:
             "offset": encoding.offset,
         }
 
-    def survey(self, pieces: Iterable[Box] | None = None) -> list[int]:
-        """Reads boxes that cover it, and gives the CRC-32 of each. With none, it reads only what its checks need.
+    def survey(self, pieces: Iterable[Box] | None = None, take: Callable[[Any], None] = lambda values: None) -> None:
+        """Reads boxes that cover it, and hands on each one's float32 values. With none, it reads what its checks need.
 
         Raises BadVolume if float32 would lose the field, and warns if it has no data at all.
         """
         is_exact = np.can_cast(self.source.array.dtype, np.float32) and not self._encoding.is_scaled
-        found, checksums = ValueRange(), []
+        found = ValueRange()
         for box in pieces or boxes(self.shape, _PIECE_SHAPE):
             stored = self._stored(box)
             with self._named_in_refusals():
@@ -300,7 +306,7 @@ class Volume:
             if found.is_empty or not is_exact:
                 found.add(values)
             if pieces:
-                checksums.append(zlib.crc32(_as_float32(values).data))
+                take(_as_float32(values))
             elif is_exact and not found.is_empty and not (self._encoding.doubt or self.source.has_overlaps):
                 break
         with self._named_in_refusals():
@@ -310,7 +316,6 @@ class Volume:
                 found.require_size_fits_float32(self.total_scale)
                 if self.offset is None:
                     found.require_variation_fits_float32()
-        return checksums
 
     @contextlib.contextmanager
     def _named_in_refusals(self) -> Iterator[None]:
@@ -434,11 +439,8 @@ class Volume:
                 f"it is incomplete: it has the shape {source.shape}, and is stated to be part of an array of "
                 f"{tuple(source.whole_shape)}. Give all the parts with --join, or to load just this much, --sparse."
             )
-        if source.is_unwritten(key, self._is_data):
-            raise BadVolume(_INCOMPLETE)
-
-    def _is_data(self, stored: Any) -> bool:
-        return bool(np.isfinite(self._encoding.decode(np.full(1, stored, self.source.array.dtype))[0]))
+        if gap := source.find_gap(key):
+            raise BadVolume(_INCOMPLETE.format(gap))
 
     def _stored(self, box: Box) -> Any:
         array = self.source.array

@@ -5,9 +5,9 @@ import numpy as np
 import pytest
 import unyt
 import xarray
-import zarr
 from astropy import units
 from test_volume import RAMP, whole
+from zarr_stores import save_array
 
 from dlvr import BadVolume, Volume, open_volume
 from dlvr.series import as_volumes, describe
@@ -99,7 +99,7 @@ BESIDE = {
     "a unit in a name": ({}, {"DX_km": 2}),
     "text": ({}, {"spacing": "1 1 4"}),
     "a header": ({}, {"Header/BoxSize": 100.0}),
-    "any three lengths": ({}, {"h": [0.5, 0.5, 2.0]}),
+    "a domain": ({}, {"domain_left_edge": [0.5, 0.5, 2.0]}),
 }
 
 
@@ -152,6 +152,7 @@ def test_what_says_nothing_of_the_grid_needs_no_options():
     particles = {f"particles/{name}": np.random.default_rng(1).random(1000) for name in "xyz"}
     others = {"pressure": NOISE, "velocity/x": NOISE, "history/energy": np.arange(200.0), "names": [b"H", b"He"]}
     facts = {"gamma": 1.4, "dt": 0.1, "gravity": [0, 0, -9.8], "version": [1, 2, 3], "byte_order": "little"}
+    facts |= {"B0": [1.0, 1.0, 1.0], "order": "ppm", "boundary": [1, 1, 2], "domain_decomposition": [2, 2, 1]}
     hdf5({"rho": NOISE, **particles, **others}, facts | {"dims": [16, 24, 32], "rho/axes": "zyx", "Header/Time": 2.0})
     np.testing.assert_array_equal(whole(volume := open_volume("a.h5", "rho")), NOISE)
     assert volume.time == 2
@@ -169,19 +170,15 @@ def test_an_openpmd_component_has_its_records_time_and_name():
     assert (dataset["times"], dataset["field"], dataset["conversion"]["field"]) == ([9], "B/x", "data/4/fields/B/x")
 
 
-@pytest.mark.parametrize("chunks", [None, (8, 12, 8)])
-@pytest.mark.parametrize("lost", [np.s_[16:], np.s_[:, :, 5], np.s_[:16, 12:, 8:]], ids=["half", "plane", "octant"])
-def test_an_array_that_was_allocated_early_is_judged_by_its_values(chunks, lost):
-    with h5py.File("a.h5", "w") as file:
-        early = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
-        early.set_alloc_time(h5py.h5d.ALLOC_TIME_EARLY)
-        array = file.create_dataset("rho", data=NOISE, chunks=chunks, dcpl=early)
-        np.testing.assert_array_equal(whole(Volume(array)), NOISE)
-        array[lost] = 0
-        values = array[...]
-    with pytest.raises(BadVolume, match="--sparse"):
-        whole(open_volume("a.h5"))
-    np.testing.assert_array_equal(whole(open_volume("a.h5", sparse=True)), values)
+def test_an_openpmd_component_may_be_a_constant():
+    mesh = {"axisLabels": [b"x", b"y", b"z"], "gridSpacing": [1.0, 2.0, 3.0], "gridGlobalOffset": [0.0] * 3}
+    mesh |= {"x/value": 2.0, "x/shape": np.uint64(RAMP.T.shape), "x/unitSI": 10.0}
+    facts = {"openPMD": "1.1.0", "data/0/time": 0.5} | {f"data/0/meshes/B/{key}": mesh[key] for key in mesh}
+    for name in None, "B/x", "data/0/meshes/B/x":
+        np.testing.assert_array_equal(
+            whole(volume := open_volume(hdf5({}, facts, f"{len(name or [])}.h5"), name)), np.full(RAMP.shape, 20)
+        )
+        assert (volume.field, volume.time, volume.spacing) == ("B/x", 0.5, [1, 2, 3])
 
 
 @pytest.mark.parametrize("fill", [0, np.nan])
@@ -200,20 +197,9 @@ def test_virtual_sources_must_cover_their_array_and_be_written(fill):
         virtual("lacking.h5", *(("ball", 26) if fill == 0 else ("begun", 32)))
 
 
-def test_a_plainly_written_array_with_an_empty_background_loads_but_not_half_of_it():
-    zarr.array(BALL, chunks=8, store="store", write_empty_chunks=False)
-    with h5py.File("chunked.h5", "w") as file:
-        file.create_dataset("rho", data=BALL, chunks=(8, 8, 8))
-    for path in "store", "chunked.h5", hdf5({"rho": BALL}):
-        np.testing.assert_array_equal(whole(open_volume(path)), BALL)
-    zarr.zeros(BALL.shape, chunks=8, store="half", write_empty_chunks=False)[:16] = BALL[:16]
-    with pytest.raises(BadVolume, match="--sparse"):
-        whole(open_volume("half"))
-
-
 def test_zeros_of_zarr_2_with_named_axes_are_not_taken_for_no_data():
     for path, values in ("dense", NOISE), ("ball", BALL):
-        zarr.array(values, store=path).attrs["_ARRAY_DIMENSIONS"] = list("zyx")
+        save_array(path, values).attrs["_ARRAY_DIMENSIONS"] = list("zyx")
     open_volume("dense").survey()
     with pytest.raises(BadVolume, match=r"--fill 0.*--fill nan"):
         open_volume("ball").survey()

@@ -1,245 +1,116 @@
-"""Lost chunks and NetCDF's fills never become values, whatever xarray or Dask has done with an array."""
+"""An array of xarray or Dask gets the checks of the files that it has yet to read. One in memory is its values."""
 
 import dask.array
+import h5py
 import netCDF4
 import numpy as np
 import pytest
 import xarray
-import zarr
-from test_default_fill import PACKINGS, write
 from test_volume import RAMP, whole
+from zarr_stores import FORMAT_2, new_array, new_group, save_array
 
-from dlvr import BadVolume, Volume, open_volume
+from dlvr import BadVolume, Volume
 
 NOISE = 1 + np.random.default_rng(1).random((24, 24, 24), "f4")
-RADIUS = np.linalg.norm(np.indices(NOISE.shape) - 11.5, axis=0)
 
 
-def run_that_has_lost_a_chunk(store, dtype):
+def check_refused(*volumes):
+    for volume in volumes:
+        with pytest.raises(BadVolume, match="incomplete"):
+            whole(volume())
+
+
+def run_that_has_lost_a_chunk(store, dtype="f4"):
     run = xarray.Dataset({"rho": (("time", *"zyx"), np.stack([RAMP, RAMP + 1]).astype(dtype))})
-    run.to_zarr(store, encoding={"rho": {"chunks": (1, 2, 4, 3)}})
+    run.to_zarr(store, encoding={"rho": {"chunks": (1, 2, 4, 3)}}, **FORMAT_2)
     (store / "rho/1.2.0.0").unlink()
     return xarray.open_zarr(store, chunks=None)["rho"]
 
 
 @pytest.mark.parametrize("dtype", ["i4", "f4"])
-def test_a_lost_zarr_chunk_is_refused_through_xarray(tmp_path, dtype):
-    run = run_that_has_lost_a_chunk(tmp_path / "store", dtype)
-    for volume in Volume(run, at=1), Volume(run[1].T), Volume(run.chunk(), at=1):
-        with pytest.raises(BadVolume, match="incomplete"):
-            whole(volume)
+def test_a_lost_zarr_chunk_is_refused_through_xarray_and_dask(tmp_path, dtype):
+    run = run_that_has_lost_a_chunk(tmp_path, dtype)
+    (optimized,) = dask.optimize(2 * dask.array.from_zarr(str(tmp_path), "rho"))
+    check_refused(lambda: Volume(run[1].T), *(lambda it=it: Volume(it, at=1) for it in (run, run.chunk(), optimized)))
 
 
-def test_a_lost_zarr_chunk_is_refused_after_xarray_has_loaded_it(tmp_path):
-    run = run_that_has_lost_a_chunk(tmp_path / "store", "f4").load()
-    with pytest.raises(BadVolume, match="incomplete"):
-        whole(Volume(run[1]))
-    np.testing.assert_array_equal(whole(Volume(run[0])), RAMP)
-
-
-def test_a_lost_zarr_chunk_with_no_fill_value_is_refused_after_xarray_has_loaded_it(tmp_path):
-    loaded = run_that_has_lost_a_chunk(tmp_path / "store", "i4")[1].load()
-    loaded[4] = RAMP[4]  # zarr 2 leaves there whatever the memory held, such as the timestep before.
-    with pytest.raises(BadVolume):
-        whole(Volume(loaded))
-
-
-def test_a_lost_zarr_chunk_is_refused_after_dask_has_optimized_its_graph(tmp_path):
-    run_that_has_lost_a_chunk(tmp_path, "i4")
-    (run,) = dask.optimize(2 * dask.array.from_zarr(str(tmp_path), "rho"))
-    with pytest.raises(BadVolume, match="incomplete"):
-        whole(Volume(run, at=1))
-
-
-def test_a_lost_chunk_is_refused_after_arithmetic_and_slicing(tmp_path):
-    group = zarr.open_group(str(tmp_path))
-    group.array("rho", NOISE, chunks=8).attrs["_ARRAY_DIMENSIONS"] = list("zyx")
-    for name in "zyx":
-        group.array(name, np.arange(1.0, 25)).attrs["_ARRAY_DIMENSIONS"] = [name]
-    (tmp_path / "rho/1.0.1").unlink()
-    lazy = xarray.open_zarr(tmp_path, consolidated=False, mask_and_scale=False)["rho"]
-    for array in lazy + 3, lazy.compute()[3:, 1:] + 3, dask.array.from_zarr(str(tmp_path), "rho")[::2].T + 3:
-        with pytest.raises(BadVolume, match=r"fill_values=\[3.0\]"):
-            whole(Volume(array))
-        np.testing.assert_array_equal(whole(Volume(array, fill_values=[3])), np.where(array == 3, np.nan, array))
-        np.testing.assert_array_equal(whole(Volume(array, sparse=True)), array)
-    with pytest.raises(BadVolume, match="incomplete"):
-        whole(open_volume(tmp_path))
-
-
-@pytest.mark.parametrize(
-    "values",
-    [
-        NOISE,
-        NOISE * (RADIUS < 9),
-        NOISE * (RADIUS < 3),
-        NOISE * (RADIUS > 9),
-        np.pad(NOISE[:9], 4),
-        RADIUS < 9,
-        0 * NOISE,
-    ],
-    ids=["dense", "ball", "small ball", "hollow", "padded", "mask", "constant"],
-)
-def test_a_true_background_loads_through_dask(values):
-    np.testing.assert_array_equal(whole(Volume(dask.array.from_array(values, 8))), values)
-
-
-def test_smooth_fields_and_walls_load_through_dask():
-    walled = NOISE.copy()
-    walled[0] = walled[:, -1] = 0
-    z = np.indices(NOISE.shape)[0]
-    layers = 1 / np.cosh((z - 11.5) / 8), np.tanh(z - 11.5).astype("f4"), np.broadcast_to(RADIUS[0], z.shape)
-    for values in *layers, RADIUS, np.exp(-RADIUS), np.rint(RADIUS), np.rint(8 * NOISE), z, (z - 12) * NOISE, walled:
-        np.testing.assert_array_equal(whole(Volume(dask.array.from_array(values, 8))), values.astype("f4"))
-
-
-@pytest.mark.parametrize("packing", PACKINGS)
-def test_the_default_fill_of_a_packed_file_is_no_data_after_arithmetic(tmp_path, packing):
-    doubled = 2 * xarray.load_dataarray(write(tmp_path / "a.nc", "i2", packing))
-    with pytest.raises(BadVolume, match=f"never written.*{float(doubled.min())}"):
-        whole(Volume(doubled))
-    expected = np.where(RAMP == 1, np.nan, doubled).astype("f4")
-    np.testing.assert_array_equal(whole(Volume(doubled, fill_values=[float(doubled.min())])), expected)
-
-
-def test_the_default_fill_of_a_file_of_integers_is_no_data_after_a_cast(tmp_path):
-    with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
-        for name, size in zip("zyx", RAMP.shape, strict=True):
-            file.createDimension(name, size)
-        file.createVariable("rho", "i2", tuple("zyx"))[:3] = RAMP[:3]
-    cast = xarray.load_dataarray(tmp_path / "a.nc").astype("f4")
-    with pytest.raises(BadVolume, match=r"fill_values=\[-32767.0\]"):
-        whole(Volume(cast))
-    np.testing.assert_array_equal(whole(Volume(cast, fill_values=[-32767])), np.where(RAMP < 300, RAMP, np.nan))
-
-
-@pytest.mark.parametrize("coordinates", [True, False])
-def test_the_default_fill_of_floats_is_refused_after_arithmetic(tmp_path, coordinates):
-    with pytest.raises(BadVolume, match="never written"):
-        whole(Volume(xarray.load_dataarray(write(tmp_path / "a.nc", "f4", coordinates=coordinates)) / 1000))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names the file, and the cell is alone")
-def test_one_unwritten_integer_is_refused_after_arithmetic_without_coordinates(tmp_path):
-    with pytest.raises(BadVolume):
-        whole(Volume(2 * xarray.load_dataarray(write(tmp_path / "a.nc", "i2", coordinates=False))))
-
-
-def test_nothing_tells_that_array_from_one_that_was_never_in_a_file(tmp_path):
-    doubled = 2 * xarray.load_dataarray(write(tmp_path / "a.nc", "i2", coordinates=False))
-    made = xarray.DataArray(2 * RAMP.astype("i2"), dims=tuple("zyx"), name="rho")
-    assert doubled.identical(made) and (doubled.dtype, doubled.encoding) == (made.dtype, made.encoding)
-
-
-def test_a_whole_store_with_no_fill_value_needs_the_users_word_only_once_it_is_out_of_reach(tmp_path):
-    xarray.Dataset({"rho": (tuple("zyx"), RAMP.astype("i4"))}).to_zarr(tmp_path)
-    lazy, chunked = (xarray.open_zarr(tmp_path, chunks=chunks).rho for chunks in (None, {}))
-    for volume in Volume(lazy), Volume(chunked), Volume(chunked.compute(), sparse=True):
-        np.testing.assert_array_equal(whole(volume), RAMP)
+def test_an_array_in_memory_is_its_values(tmp_path):
+    loaded = run_that_has_lost_a_chunk(tmp_path)[1].load()
+    for array in loaded, loaded.fillna(0) + 3, loaded.chunk(2), dask.array.from_array(loaded.fillna(0).values, 2):
+        np.testing.assert_array_equal(whole(Volume(array)), array)
 
 
 @pytest.mark.parametrize("fill", [0, np.nan])
-@pytest.mark.parametrize("chunks", [(8, 8, 8), (2, 8, 8)])
-def test_the_store_shows_a_lost_chunk_that_the_values_hide(tmp_path, fill, chunks):
-    air = (np.exp(-np.indices(NOISE.shape)[0] * 2) * NOISE).astype("f4")
-    zarr.save_array(str(tmp_path), air, chunks=chunks, fill_value=fill)
-    lazy = dask.array.from_zarr(str(tmp_path))
-    np.testing.assert_array_equal(whole(Volume(lazy + NOISE)), air + NOISE)
+def test_arithmetic_does_not_hide_a_lost_chunk(tmp_path, fill):
+    lazy = dask.array.from_zarr(save_array(tmp_path, NOISE, chunks=(8, 8, 8), fill_value=fill))
+    np.testing.assert_array_equal(whole(Volume(lazy + NOISE)), 2 * NOISE)
     (tmp_path / "2.1.1").unlink()
-    for array in lazy, lazy + NOISE, xarray.DataArray(lazy, dims=tuple("zyx")) + NOISE:
-        with pytest.raises(BadVolume, match="sparse=True"):
-            whole(Volume(array))
+    named, mapped = xarray.DataArray(lazy, dims=tuple("zyx")), lazy.map_blocks(lambda block: np.nan_to_num(block))
+    for array in lazy[::2].T, lazy + NOISE, named.fillna(1) + NOISE, mapped:
+        check_refused(lambda array=array: Volume(array))
+        np.testing.assert_array_equal(whole(Volume(array, sparse=True)), array)
 
 
-def test_a_store_may_leave_out_its_background_and_later_timesteps(tmp_path):
-    ball = NOISE * (RADIUS < 7)
-    zarr.open(str(tmp_path), "w", shape=(3, *ball.shape), chunks=(1, 4, 4, 4), write_empty_chunks=False)[0] = ball
-    np.testing.assert_array_equal(whole(Volume(dask.array.from_zarr(str(tmp_path))[0] + NOISE)), ball + NOISE)
-
-
-def test_only_the_timesteps_that_it_reads_count(tmp_path):
-    balls = np.stack([NOISE * (radius > RADIUS) for radius in (11, 9, 0)])
-    store = zarr.open_group(str(tmp_path)).array("rho", balls, chunks=(1, 4, 4, 4), write_empty_chunks=False)
+def test_only_what_it_reads_counts_and_no_librarys_object_is_changed(tmp_path):
+    new_group(tmp_path)
+    store = save_array(tmp_path, np.stack([NOISE] * 3), "rho", chunks=(1, 8, 8, 8), fill_value=np.nan)
     store.attrs["_ARRAY_DIMENSIONS"] = list("tzyx")
     (tmp_path / "rho/1.2.2.2").unlink()
-    lazy = xarray.open_zarr(tmp_path, consolidated=False, mask_and_scale=False).rho
-    for run in dask.array.from_zarr(store), lazy:
-        np.testing.assert_array_equal(whole(Volume(run[0] + NOISE)), balls[0] + NOISE)
-        for volume in Volume(run[1] + NOISE), Volume(run + NOISE, at=2), Volume(run[:2].sum(axis=0)):
-            with pytest.raises(BadVolume, match="incomplete"):
-                whole(volume)
-    assert type(store) is zarr.Array
-
-
-def test_an_operand_that_was_computed_first_may_have_read_any_timestep(tmp_path):
-    run = dask.array.from_zarr(zarr.array(np.stack([NOISE] * 3), chunks=(1, 8, 8, 8), store=str(tmp_path)))
-    (tmp_path / "2.1.0.0").unlink()
-    np.testing.assert_array_equal(whole(Volume(run[0] + run[1])), 2 * NOISE)
-    for mean in run.mean(0).compute(), run.mean(0).persist():
-        with pytest.raises(BadVolume, match="incomplete"):
-            whole(Volume(run[0] - mean))
-
-
-def test_a_store_of_vectors_may_leave_out_its_background(tmp_path):
-    ball = NOISE * (RADIUS < 7)
-    vectors = np.stack([ball] * 3, -1)
-    lazy = dask.array.from_zarr(zarr.array(vectors, chunks=4, store=str(tmp_path), write_empty_chunks=False))
-    for part in (lambda it: it[..., 0]), (lambda it: it.max(axis=-1)), (lambda it: it[:4, :, :, 1]):
-        np.testing.assert_array_equal(whole(Volume(part(lazy))), part(vectors))
-    (tmp_path / "2.2.2.0").unlink()
-    with pytest.raises(BadVolume, match="incomplete"):
-        whole(Volume(lazy[..., 0] + NOISE))
+    kinds, kind = set(), type(store)
+    watched = dask.array.from_zarr(store).map_blocks(lambda block: kinds.add(type(store)) or block)
+    for run in watched, *(xarray.open_zarr(tmp_path, consolidated=False, chunks=it).rho for it in ({}, None)):
+        np.testing.assert_array_equal(whole(Volume(run[0] + run[2])), 2 * NOISE)
+        np.testing.assert_array_equal(whole(Volume(run[1, :16])), NOISE[:16])
+        check_refused(lambda run=run: Volume(run[1]), lambda run=run: Volume(run, at=1))
+    check_refused(lambda: Volume(watched.sum(axis=0)))
+    assert kinds == {kind}
 
 
 def test_a_lost_chunk_shows_in_a_slice_of_a_huge_store(tmp_path):
-    store = zarr.open(str(tmp_path), "w", shape=(4096, 4096, 24), chunks=8, dtype="f4")
+    store = new_array(tmp_path, (4096, 4096, 24), chunks=(8, 8, 8))
     store[800:824, :24] = NOISE
-    part = dask.array.from_zarr(store, chunks=(200, 24, 24))[800:824, :24]
+    part = dask.array.from_zarr(store, chunks=(24, 24, 24))[800:824, :24]
+    store[792:840, :24] = np.pad(NOISE, [(8, 16), (0, 0), (0, 0)])
     np.testing.assert_array_equal(whole(Volume(part + NOISE)), 2 * NOISE)
     (tmp_path / "101.1.1").unlink()
-    with pytest.raises(BadVolume, match="incomplete"):
-        whole(Volume(part + NOISE))
+    check_refused(lambda: Volume(part + NOISE))
 
 
-def sum_in_memory_with_a_lost_chunk(store):
-    xarray.Dataset({"rho": (tuple("zyx"), NOISE)}).chunk(8).to_zarr(store)
-    (store / "rho/1.1.1").unlink()
-    return xarray.open_zarr(store).rho.load().fillna(0) + NOISE
+def test_dask_does_not_hide_an_absent_chunk_of_hdf5(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.create_dataset("rho", NOISE.shape, "f4", chunks=(8, 8, 8))[:16] = NOISE[:16]
+        lazy = dask.array.from_array(file["rho"], 8)
+        np.testing.assert_array_equal(whole(Volume(2 * lazy[:16])), 2 * NOISE[:16])
+        check_refused(lambda: Volume(2 * lazy))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing leads back to the store")
-def test_a_lost_chunk_is_refused_after_arithmetic_in_memory(tmp_path):
-    with pytest.raises(BadVolume):
-        whole(Volume(sum_in_memory_with_a_lost_chunk(tmp_path)))
-
-
-def test_nothing_tells_that_sum_from_one_that_was_never_in_a_store(tmp_path):
-    added = sum_in_memory_with_a_lost_chunk(tmp_path)
-    made = xarray.DataArray(added.values.copy(), dims=tuple("zyx"), name="rho")
-    assert added.identical(made) and added.encoding == made.encoding and type(added.variable._data) is np.ndarray
-
-
-@pytest.mark.parametrize("factor", [2.0, 1e-3, 9.81])
-def test_one_unwritten_short_is_refused_in_other_units_without_coordinates(tmp_path, factor):
-    scaled = factor * xarray.load_dataarray(write(tmp_path / "a.nc", "i2", coordinates=False))
-    with pytest.raises(BadVolume, match="never written"):
-        whole(Volume(scaled))
-    expected = np.where(RAMP == 1, np.nan, scaled).astype("f4")
-    np.testing.assert_array_equal(whole(Volume(scaled, fill_values=[float(scaled.min())])), expected)
-    whole(Volume(scaled.where(RAMP != 1, -30000 * factor)))
-
-
-def test_the_written_timesteps_of_a_file_load_through_xarray(tmp_path):
+@pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.37, "add_offset": 100.1}])
+@pytest.mark.parametrize("dtype", ["i2", "u4", "f4"])
+def test_netcdfs_default_fill_is_not_computed_with(tmp_path, dtype, packing):
     with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
-        file.set_fill_off()
+        names = [file.createDimension(*axis).name for axis in zip("zyx", RAMP.shape, strict=True)]
+        file.createVariable("rho", dtype, names)[:3] = RAMP[:3]
+        file["rho"].setncatts(packing)
+    with xarray.open_dataarray(tmp_path / "a.nc") as stored:
+        np.testing.assert_array_equal(np.isnan(whole(Volume(stored))), RAMP >= 300)
+        lazy = stored.chunk({"z": 1})
+        for computed in lazy / 1000, lazy.data + 1:
+            np.testing.assert_array_equal(whole(Volume(computed[:3])), computed[:3].astype("f4"))
+            with pytest.raises(BadVolume, match=r"default fill.*sparse=True"):
+                whole(Volume(computed))
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+@pytest.mark.parametrize("fill", [False, np.nan])
+def test_the_written_timesteps_of_a_file_load_through_xarray(tmp_path, engine, fill):
+    with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
         sides = [file.createDimension(axis, n).name for axis, n in zip("tzyx", (3, *NOISE.shape), strict=True)]
-        file.createVariable("rho", "f4", sides, chunksizes=(1, 8, 8, 8))[0] = NOISE
+        file.createVariable("rho", "f4", sides, chunksizes=(1, 8, 8, 8), fill_value=fill)[0] = NOISE
     for chunks in None, {"t": 1}:
-        with xarray.open_dataarray(tmp_path / "a.nc", chunks=chunks) as run:
+        with xarray.open_dataarray(tmp_path / "a.nc", chunks=chunks, engine=engine) as run:
             for volume in Volume(run, at=0), Volume(run[0]):
                 np.testing.assert_array_equal(whole(volume), NOISE)
-            with pytest.raises(BadVolume, match="incomplete"):
-                whole(Volume(run[1]))
+            check_refused(lambda run=run: Volume(run[1]))
 
 
 @pytest.mark.parametrize(("model", "chunks"), [("NETCDF3_64BIT_OFFSET", None), ("NETCDF4", None), ("NETCDF4", [8] * 3)])
@@ -260,7 +131,7 @@ def test_the_file_shows_a_gap_that_was_not_filled(tmp_path, model, chunks):
     with netCDF4.Dataset(tmp_path / "part") as file, pytest.raises(BadVolume, match="incomplete"):
         whole(Volume(file["rho"]))
     with xarray.open_mfdataset([tmp_path / "part"]) as run:
-        for array in run.rho, run.rho + values, run.rho.compute():
+        for array in run.rho, run.rho + values:
             with pytest.raises(BadVolume, match="incomplete"):
                 whole(Volume(array))
 

@@ -14,14 +14,15 @@ from typing import Any
 import h5netcdf.legacyapi
 import h5py
 import netCDF4
+import numcodecs
 import numpy as np
 import pytest
 import xarray
-import zarr
 from astropy.io import fits
 from test_volume import RAMP, whole
 from vtkmodules import vtkCommonDataModel, vtkFiltersCore, vtkFiltersExtraction, vtkIOLegacy, vtkIOXML
 from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
+from zarr_stores import new_group, save_array
 
 from dlvr import BadVolume, Volume, open_volume
 from dlvr.series import as_volumes
@@ -47,9 +48,8 @@ def cut_in_half(path: Path) -> Path:
 
 
 def test_zarr_v2_lists_its_arrays_when_the_choice_is_unclear(tmp_path: Path) -> None:
-    group = zarr.open_group(str(tmp_path), mode="w")
-    group.array("gas/rho", RAMP, chunks=(2, 3, 2), order="F", dtype=">i2")
-    group.array("gas/vx", -RAMP)
+    save_array(tmp_path, RAMP, "gas/rho", chunks=(2, 3, 2), order="F", dtype=">i2")
+    save_array(tmp_path, -RAMP, "gas/vx")
     with pytest.raises(BadVolume, match=r"--array NAME:\n  gas/rho  \(5, 4, 3\)\n  gas/vx"):
         open_volume(tmp_path)
     np.testing.assert_array_equal(whole(open_volume(tmp_path, "rho")), RAMP)
@@ -239,8 +239,8 @@ def test_classic_netcdf_needs_the_last_byte_of_its_last_record(tmp_path: Path, m
 
 
 def test_ome_zarr_and_a_path_that_leads_into_a_store(tmp_path: Path) -> None:
-    group = zarr.open_group(str(tmp_path / "store"), mode="w")
-    group.array("0", RAMP.T)
+    group = new_group(tmp_path / "store")
+    save_array(tmp_path / "store", RAMP.T, "0")
     level = {"path": "0", "coordinateTransformations": [{"type": "scale", "scale": [2, 1, 4]}]}
     group.attrs["multiscales"] = [{"axes": [{"name": name} for name in "xyz"], "datasets": [level]}]
     for path in tmp_path / "store", tmp_path / "store/0":
@@ -273,10 +273,14 @@ def test_sharded_zarr_v3(tmp_path: Path) -> None:
 
 @needs_newer_libraries
 @pytest.mark.parametrize("layout", ["chunks=(2, 4, 3)", "chunks=(1, 2, 3), shards=(2, 4, 3)"])
-def test_zarr_v3_may_leave_out_its_background_but_not_lose_a_dense_chunk(tmp_path: Path, layout: str) -> None:
-    read = read_with_newer_libraries(tmp_path, f'zarr.create_array("volume", data=ramp * (ramp > 310), {layout})')
-    assert not (tmp_path / "volume/c/0/0/0").exists()
-    np.testing.assert_array_equal(read["values"], RAMP * (RAMP > 310))
+def test_zarr_v3_needs_the_users_word_for_any_absent_chunk(tmp_path: Path, layout: str) -> None:
+    writing = f'zarr.create_array("volume", data=ramp * (ramp > 310), {layout})'
+    np.testing.assert_array_equal(
+        read_with_newer_libraries(tmp_path, writing, sparse=True)["values"], RAMP * (RAMP > 310)
+    )
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        read_with_newer_libraries(tmp_path, "", subprocess.PIPE)
+    assert b"zarr 3 by itself leaves out" in failure.value.stderr
     writing = (
         f'zarr.create_array("volume", data=ramp + 1, {layout}, overwrite=True); import os; os.remove("volume/c/1/0/0")'
     )
@@ -364,13 +368,6 @@ def test_a_falling_spectrum_behind_an_axis_of_polarisation_is_made_to_rise(tmp_p
         np.testing.assert_array_equal(whole(open_volume(tmp_path / "a.fits")), RAMP)
 
 
-def test_a_time_in_a_vtk_title_may_have_fortrans_exponent(tmp_path: Path) -> None:
-    grid = "DATASET STRUCTURED_POINTS\nDIMENSIONS 2 2 2\nORIGIN 0 0 0\nSPACING 1 1 1\nPOINT_DATA 8\n"
-    values = "SCALARS rho float\nLOOKUP_TABLE default\n1 2 3 4 5 6 7 8\n"
-    (tmp_path / "a.vtk").write_text(f"# vtk DataFile Version 3.0\nrun time= 1.5D+02\nASCII\n{grid}{values}")
-    assert open_volume(tmp_path / "a.vtk").time == 150
-
-
 def test_fits_that_is_turned_by_a_whole_turn_is_not_turned(tmp_path: Path) -> None:
     for degrees in 360.0, -360.0, 30.0:
         header = fits.Header({"CDELT1": 2.0, "CDELT2": 1.0, "CDELT3": 1.0, "CROTA2": degrees})
@@ -382,27 +379,26 @@ def test_fits_that_is_turned_by_a_whole_turn_is_not_turned(tmp_path: Path) -> No
 
 
 def test_a_damaged_zarr_chunk_is_bad_input(tmp_path: Path) -> None:
-    zarr.array(np.random.default_rng(1).random((20, 20, 20)), chunks=10, store=str(tmp_path))
+    save_array(tmp_path, np.random.default_rng(1).random((20, 20, 20)), chunks=(10, 10, 10))
     (tmp_path / "1.0.0").write_bytes(b"no chunk" * 20)
     with pytest.raises(BadVolume, match="cannot be read"):
         whole(open_volume(tmp_path))
 
 
 def test_zarr_with_no_fill_value_needs_every_chunk(tmp_path: Path) -> None:
-    zarr.open_array(str(tmp_path), mode="w", shape=RAMP.shape, chunks=(3, 4, 3), fill_value=None)[:] = RAMP
+    save_array(tmp_path, RAMP, chunks=(3, 4, 3), fill_value=None)
     np.testing.assert_array_equal(whole(open_volume(tmp_path)), RAMP)
     (tmp_path / "1.0.0").unlink()
     with pytest.raises(BadVolume, match="incomplete"):
-        open_volume(tmp_path)
+        whole(open_volume(tmp_path))
 
 
 def test_zarr_with_nested_chunks_is_whole_until_one_goes(tmp_path: Path) -> None:
-    layout = {"shape": RAMP.shape, "chunks": (3, 4, 3), "dimension_separator": "/"}
-    zarr.open_array(str(tmp_path), mode="w", fill_value=None, **layout)[:] = RAMP
+    save_array(tmp_path, RAMP, chunks=(3, 4, 3), fill_value=None, dimension_separator="/")
     np.testing.assert_array_equal(whole(open_volume(tmp_path)), RAMP)
     (tmp_path / "1/0/0").unlink()
     with pytest.raises(BadVolume, match="incomplete"):
-        open_volume(tmp_path)
+        whole(open_volume(tmp_path))
 
 
 def write_raw_vti(path: Path, values: Any) -> Path:
@@ -518,6 +514,7 @@ import os, numpy as np, pytest, dlvr
 from astropy.io import fits
 {write}("a.npy", np.ones((20, 20, 20), "f4"))
 volume = dlvr.open_volume("a.npy")
+volume.survey()
 dlvr.readers.FileArray.require_unchanged = lambda self: os.truncate("a.npy", 0)
 with pytest.raises(dlvr.BadVolume, match="shorter"):
     volume.read(np.s_[0:20, 0:20, 0:20])
@@ -562,14 +559,14 @@ def test_vtkhdf_with_several_steps_is_not_cut_down_to_its_first(tmp_path: Path) 
 
 
 def test_ome_zarr_whose_level_is_in_a_group(tmp_path: Path) -> None:
-    group = zarr.open_group(str(tmp_path), mode="w")
+    group = new_group(tmp_path)
     levels = [
         {"path": f"scale{n}/image", "coordinateTransformations": [{"type": "scale", "scale": [5 << n, 1, 2]}]}
         for n in (0, 1)
     ]
     group.attrs["multiscales"] = [{"axes": [{"name": name} for name in "zyx"], "datasets": levels}]
     for n in 0, 1:
-        group.array(f"scale{n}/image", RAMP)
+        save_array(tmp_path, RAMP, f"scale{n}/image")
         assert open_volume(tmp_path, f"scale{n}/image").spacing == [2, 1, 5 << n]
 
 
@@ -607,7 +604,7 @@ def test_zarr_3_with_no_fill_value_needs_every_chunk_too(tmp_path: Path, chunks:
 
 @pytest.mark.parametrize("lost", [1, 100, -5])
 def test_a_blosc_chunk_that_is_cut_short_is_refused(tmp_path: Path, lost: int) -> None:
-    zarr.save_array(str(tmp_path), RAMP, chunks=(3, 4, 3))
+    save_array(tmp_path, RAMP, chunks=(3, 4, 3), compressor=numcodecs.Blosc())
     (chunk := tmp_path / "1.0.0").write_bytes(chunk.read_bytes()[:-lost])
     with pytest.raises(BadVolume, match="cut short"):
         whole(open_volume(tmp_path))
@@ -693,7 +690,7 @@ def test_a_shard_with_a_big_endian_index(tmp_path: Path) -> None:
 
 def test_the_file_behind_an_array_of_xarray_is_not_opened_by_its_path_again(tmp_path: Path, monkeypatch: Any) -> None:
     """With some releases of NetCDF, closing a second handle that has read strings makes the first one crash."""
-    rho = xarray.DataArray(RAMP, {"z": np.arange(5)}, tuple("zyx"), attrs={"valid_min": np.float32(0)})
+    rho = xarray.DataArray(RAMP, {"z": ("z", np.arange(5), {"bounds": "edges"})}, tuple("zyx"))
     xarray.Dataset({"rho": rho, "species": ["H", "He"]}).to_netcdf(tmp_path / "a.nc")
     rho = xarray.load_dataset(tmp_path / "a.nc").rho
     monkeypatch.delattr("netCDF4.Dataset")
@@ -757,14 +754,6 @@ def test_a_variable_of_h5netcdf_keeps_its_coordinates(tmp_path: Path, open_file:
     with open_file(tmp_path / "a.nc", "r") as file:
         np.testing.assert_array_equal(whole(volume := Volume(file["rho"])), RAMP)
     assert volume.spacing == [1, 1, 2]
-
-
-def test_zarr_chunks_of_negative_zeros_are_no_background(tmp_path: Path) -> None:
-    values = np.where(RAMP < 100, -0.0, np.where((RAMP > 110) & (RAMP < 210), RAMP, 0))
-    zarr.array(values, chunks=(1, 4, 3), store=str(tmp_path), write_empty_chunks=True)
-    for chunk in "3.0.0", "4.0.0":
-        (tmp_path / chunk).unlink()
-    np.testing.assert_array_equal(whole(open_volume(tmp_path)), values)
 
 
 def test_a_zarr_store_loads_through_xarray_once_its_attributes_are_mended(tmp_path: Path) -> None:

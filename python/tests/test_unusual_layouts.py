@@ -1,16 +1,14 @@
 """Units, axes and gaps in less usual forms load rightly, or are refused."""
 
-import itertools
-
 import h5py
 import numpy as np
 import pytest
 import xarray
 import yt
-import zarr
 from astropy.io import fits
 from test_readers import needs_newer_libraries, read_with_newer_libraries
 from test_volume import RAMP, whole
+from zarr_stores import new_group, save_array
 
 from dlvr import BadVolume, Volume, from_yt, join_parts, open_volume
 from dlvr.readers import open_timesteps
@@ -46,7 +44,7 @@ def test_a_small_part_that_changes_is_noticed(tmp_path):
 
 
 def test_a_small_store_that_changes_is_noticed(tmp_path):
-    stores = [zarr.array(RAMP, store=str(tmp_path / f"rank{n}")) for n in range(2)]
+    stores = [save_array(tmp_path / f"rank{n}", RAMP) for n in range(2)]
     (volume,) = join_parts([tmp_path / "rank0", tmp_path / "rank1"], ranks=(1, 1, 2))
     snapshot, voxels = Snapshot(volume, 16), tuple(slice(0, n) for n in volume.shape)
     stores[1][:] = RAMP + 1
@@ -101,65 +99,6 @@ def test_yts_fluids_are_told_apart():
     assert (dataset_of(dust)["field"], dataset_of(dust)["conversion"]["field"]) == ("density", "dust/density")
     with pytest.raises(BadVolume, match="'gas' and another in 'dust'"):
         dataset_of(own, dust)
-
-
-Z, Y, X = np.indices((64,) * 3)
-MASKS = {
-    "one cell": (Z == 3) & (Y == 4) & (X == 5),
-    "speckle": np.random.default_rng(2).random(Z.shape) < 0.2,
-    "coast": 24 + 14 * np.sin(Y / 9) < X,
-    "ground": 22 + 9 * np.sin(Y / 9) * np.cos(X / 7) > Z,
-    "ball": (Z - 30) ** 2 + (Y - 31) ** 2 + (X - 33) ** 2 > 22**2,
-    "box with one side on the chunks' faces": (X < 16) | (X > 41) | (Y < 21) | (Y > 43) | (Z < 5) | (Z > 40),
-}
-
-
-def masked_store(path, mask, planes=64, side=16):
-    values = np.where(MASKS[mask], np.nan, np.random.default_rng(1).random(Z.shape)).astype("f4")
-    layout = {"shape": values.shape, "chunks": side, "dtype": "f4", "fill_value": np.nan}
-    zarr.open(str(path), "w", write_empty_chunks=False, **layout)[:planes] = values[:planes]
-    return values
-
-
-@pytest.mark.parametrize(("mask", "side"), [*itertools.product(MASKS, (8, 16)), ("coast", (1, 64, 64))])
-def test_a_mask_does_not_hide_absent_chunks(tmp_path, mask, side):
-    values = masked_store(tmp_path / "whole", mask, side=side)
-    np.testing.assert_array_equal(whole(open_volume(tmp_path / "whole")), values)
-    masked_store(tmp_path / "half", mask, 32, side)
-    with pytest.raises(BadVolume, match="incomplete"):
-        whole(open_volume(tmp_path / "half"))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has the bytes of a field with a flat top")
-def test_a_field_that_narrows_fast_does_not_hide_absent_chunks(tmp_path):
-    store = zarr.open(
-        str(tmp_path), "w", shape=Z.shape, chunks=16, dtype="f4", fill_value=np.nan, write_empty_chunks=False
-    )
-    store[:32] = np.where(np.hypot(X - 32, Y - 32) < 40 - Z, 1.0 + X, np.nan)[:32]
-    with pytest.raises(BadVolume, match="incomplete"):
-        whole(open_volume(tmp_path))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its gap is one with the land's")
-def test_a_coast_does_not_hide_a_lost_chunk_beside_it(tmp_path):
-    masked_store(tmp_path, "coast")
-    (tmp_path / "0.0.2").unlink()
-    with pytest.raises(BadVolume, match="incomplete"):
-        whole(open_volume(tmp_path))
-
-
-def test_a_basin_with_a_flat_floor_may_leave_out_its_deepest_levels(tmp_path):
-    values = np.where(np.minimum(35, 80 - 2.4 * np.hypot(X - 32, Y - 32)) >= Z, 1.0 + X, np.nan)
-    zarr.array(values, store=str(tmp_path), chunks=(1, 64, 64), fill_value=np.nan, write_empty_chunks=False)
-    np.testing.assert_array_equal(whole(open_volume(tmp_path)), values)
-
-
-@pytest.mark.parametrize("mask", ["one cell", "speckle", "ground"])
-def test_a_mask_does_not_hide_one_lost_chunk(tmp_path, mask):
-    masked_store(tmp_path, mask)
-    (tmp_path / "2.1.1").unlink()
-    with pytest.raises(BadVolume, match="incomplete"):
-        whole(open_volume(tmp_path))
 
 
 @needs_newer_libraries
@@ -231,8 +170,8 @@ def test_fits_files_that_count_from_unstated_days_keep_their_order(tmp_path):
 
 
 def ome(path, count, step, start=0, unit="second"):
-    group = zarr.open_group(str(path), "w")
-    group.array("0", np.stack([RAMP] * count))
+    group = new_group(path)
+    save_array(path, np.stack([RAMP] * count), "0")
     axes = [{"name": "frame", "type": "time", "unit": unit}, *({"name": x, "type": "space"} for x in "zyx")]
     changes = [{"type": "scale", "scale": [step, 4, 2, 2]}, {"type": "translation", "translation": [start, 0, 0, 0]}]
     group.attrs["multiscales"] = [{"axes": axes, "datasets": [{"path": "0", "coordinateTransformations": changes}]}]
@@ -302,29 +241,15 @@ def test_nrrd_keeps_an_origin_without_steps(tmp_path, header):
     assert (list(read["origin"]), list(read["spacing"])) == ([7, 8, 9], [1, 1, 1])
 
 
-@pytest.mark.parametrize(("start", "is_whole"), [(0, True), (-4.5, True), (50, True), (3, False), (-3, False)])
-def test_coordinates_show_whether_ranks_count_from_one(tmp_path, start, is_whole):
-    files = [tmp_path / f"rank{n + 1}.nc" for n in range(3)]
-    for n, file in enumerate(files):
-        coordinates = {"z": np.arange(5.0), "y": np.arange(4.0), "x": start + 3 * n + np.arange(3) + 0.5}
-        xarray.DataArray(RAMP, coordinates, name="rho").to_netcdf(file)
-    if not is_whole:
-        with pytest.raises(BadVolume, match="lack 0"):
-            join_parts(files)
-    assert join_parts(files, sparse=not is_whole)[0].origin[0] == start
-
-
-@pytest.mark.parametrize(("moved", "is_whole"), [(0, True), (2, True), (20, True), (6, False), (5, False), (-6, False)])
-def test_halves_of_two_dumps_are_no_timesteps(moved, is_whole):
+def test_halves_of_two_dumps_are_no_timesteps():
     def part(start, time):
         places = {"z": np.arange(5.0), "y": np.arange(4.0), "x": start + np.arange(3.0), "time": time}
         return xarray.DataArray(RAMP, places, tuple("zyx"))
 
-    parts = [part(0, 1), part(3, 1), part(moved, 2), part(moved + 3, 2)]
-    if not is_whole:
-        with pytest.raises(BadVolume, match="another time begin"):
-            join_parts(parts, origin=(0, 0, 0))
-    assert [volume.time for volume in join_parts(parts, origin=(0, 0, 0), sparse=not is_whole)] == [1, 2]
+    parts = [part(0, 1), part(3, 1), part(6, 2), part(9, 2)]
+    with pytest.raises(BadVolume, match=r"4 ranks.*2 parts"):
+        join_parts(parts, part_count=4)
+    assert [volume.time for volume in join_parts(parts, part_count=2)] == [1, 2]
 
 
 @pytest.mark.parametrize(("units_in", "units"), [("/", "s"), ("Header", "s"), ("/", ["s"])])
@@ -387,27 +312,34 @@ def test_origin_and_delta_settle_no_doubt_of_the_order(tmp_path):
         np.testing.assert_array_equal(whole(Volume(rho)), RAMP)
 
 
-@pytest.mark.parametrize(("ghosts", "shared", "spare"), [(1, 0, 0), (0, 1, 0), (0, 0, 1)])
-def test_rank_0_is_missed_among_parts_of_other_widths(tmp_path, ghosts, shared, spare):
-    for n in 1, 2:
-        x = np.arange(8 * n - ghosts, 8 * n + 8 + ghosts + shared) + spare + 0.5 * (not shared)
-        places = {"z": np.arange(4.0), "y": np.arange(4.0), "x": x}
-        xarray.DataArray(np.tile(x, (4, 4, 1)), places, name="rho").to_netcdf(tmp_path / f"rank{n}.nc")
-    with pytest.raises(BadVolume, match="lack 0"):
-        join_parts(sorted(tmp_path.iterdir()), ghost_cells=ghosts)
-
-
-@pytest.mark.parametrize(("own", "times"), [((80000, 600), [80000, 87000]), ((0, 0), [0, 86400]), ((5, 9e4), [5, 9e4])])
-def test_the_keyword_time_does_not_contradict_the_files_dates(tmp_path, own, times):
+@pytest.mark.parametrize("own", [(80000, 600), (0, 0), (600, 900)])
+def test_the_keyword_time_may_count_from_its_files_date_or_from_the_runs_start(tmp_path, own):
     files = [write_fits(tmp_path / f"{n}.fits", RAMP, [], TIME=own[n], MJDREF=60000 + n) for n in (0, 1)]
-    volumes = as_volumes(list(map(open_volume, files)), {})
-    assert [(it.path, it.time) for it in volumes] == list(zip(map(str, files), times, strict=True))
+    with pytest.raises(BadVolume, match=r"different dates.*--times"):
+        dataset_of(*map(open_volume, files))
+    assert dataset_of(*map(open_volume, files), times=[1, 2])["times"] == [1, 2]
+    assert dataset_of(open_volume(files[0], time=1), open_volume(files[1], time=2))["times"] == [1, 2]
 
 
-def test_seconds_of_another_day_are_no_times_of_the_dataset(tmp_path):
-    file = write_fits(tmp_path / "a.fits", RAMP[None], [*SPACE, ("UTC", 4000)], **{"DATE-OBS": "2023-02-25"})
-    times = [as_volumes([open_volume(file)], {}, earlier.copy)[0].time for earlier in ([], [4000], [600])]
-    assert times == [4000, 4000, None]
+def test_the_keyword_time_counts_among_files_of_one_date(tmp_path):
+    files = [write_fits(tmp_path / f"{time}.fits", RAMP, [], TIME=time, MJDREF=60000) for time in (900, 600)]
+    assert dataset_of(*map(open_volume, files))["times"] == [600, 900]
+
+
+@pytest.mark.parametrize(
+    ("axes", "marks"),
+    [
+        ([*SPACE, ("UTC", 4000)], {"DATE-OBS": "2023-02-25"}),
+        ([*SPACE, ("UTC", 400)], {"MJDREF": 60000, "TIMEOFFS": 3600}),
+        ([], {"MJDREF": 60000, "TIME": 4000}),
+    ],
+)
+def test_an_append_on_a_clock_that_datasets_do_not_record_needs_its_time(tmp_path, axes, marks):
+    file = write_fits(tmp_path / "a.fits", RAMP[None], axes, **marks)
+    assert [as_volumes([open_volume(file)], {}, earlier.copy)[0].time for earlier in ([], [4000])] == [4000, 4000]
+    with pytest.raises(BadVolume, match=r"dataset's clock with --times"):
+        as_volumes([open_volume(file)], {}, [600].copy)
+    assert as_volumes([open_volume(file, time=7)], {}, [6].copy)[0].time == 7
 
 
 @pytest.mark.parametrize("beside", [np.arange(8, dtype="f4") / 10, np.random.default_rng(0).random((8, 8, 8))])
@@ -419,17 +351,21 @@ def test_carpets_own_attributes_outrank_arrays_named_x_y_and_z(tmp_path, beside)
         assert Volume(rho).origin == [0.95, 1.95, 2.95]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may as well count from the start of the run")
-def test_the_keyword_time_counts_from_its_files_date(tmp_path):
-    files = [write_fits(tmp_path / f"{n}.fits", RAMP, [], TIME=600 + 300 * n, MJDREF=60000 + n) for n in (0, 1)]
-    assert [it.time for it in as_volumes(list(map(open_volume, files)), {})] == [600, 87300]
+@pytest.mark.parametrize("marks", [({}, {}), ({}, {"BTYPE": "error"}), ({"BTYPE": "flux"}, {}), ({"BTYPE": "I"},) * 2])
+@pytest.mark.parametrize("name", ["ERR", ""])
+def test_no_extension_follows_the_primary_array(tmp_path, name, marks):
+    units = fits.PrimaryHDU(RAMP, fits.Header(marks[0])), fits.ImageHDU(RAMP, fits.Header(marks[1]), name or None)
+    fits.HDUList(list(units)).writeto(tmp_path / "a.fits")
+    volumes = [open_volume(tmp_path / "a.fits", array) for array in ("0", name or "1")]
+    with pytest.raises(BadVolume, match=r"one field.*--field"):
+        dataset_of(*volumes)
+    assert dataset_of(*volumes, field="flux")["timesteps"] == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an array with no name matches any")
-def test_errors_do_not_follow_the_primary_array(tmp_path):
-    fits.HDUList([fits.PrimaryHDU(RAMP), fits.ImageHDU(RAMP, name="ERR")]).writeto(tmp_path / "a.fits")
-    with pytest.raises(BadVolume, match="one field"):
-        dataset_of(*(open_volume(tmp_path / "a.fits", name) for name in ("0", "ERR")))
+def test_a_files_one_cube_may_be_its_primary_array_or_be_compressed(tmp_path):
+    fits.writeto(tmp_path / "a.fits", RAMP)
+    fits.CompImageHDU(RAMP.astype("i4")).writeto(tmp_path / "b.fits")
+    assert dataset_of(open_volume(tmp_path / "a.fits"), open_volume(tmp_path / "b.fits"))["timesteps"] == 2
 
 
 def test_extensions_name_fields_where_btype_does_not(tmp_path):
@@ -438,17 +374,16 @@ def test_extensions_name_fields_where_btype_does_not(tmp_path):
         fits.HDUList([fits.PrimaryHDU(), *units]).writeto(path := tmp_path / f"{names[0]}.fits")
         return [open_volume(path, name) for name in names]
 
-    for earlier, later in ("CUBE1", "CUBE2"), ("T=0.5", "T=1"):
-        assert dataset_of(*cubes(earlier), *cubes(later))["timesteps"] == 2
     assert dataset_of(*cubes("FE52"), cubes("ERR", "FE52")[1])["timesteps"] == 2
-    lone = [*cubes("DENSITY"), *cubes("PRESSURE")], [*cubes("NI56"), *cubes("NI57")]
+    lone = [*cubes("DENSITY"), *cubes("PRESSURE")], [*cubes("NI56"), *cubes("NI57")], cubes("CUBE1", "CUBE2")
     for volumes in cubes("SCI", "ERR", BTYPE="Intensity"), *lone:
         with pytest.raises(BadVolume, match="one field"):
             dataset_of(*volumes)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they have the bytes of two timesteps")
-def test_fields_in_unnamed_extensions_are_told_apart(tmp_path):
-    fits.HDUList([fits.PrimaryHDU(), fits.ImageHDU(RAMP), fits.ImageHDU(1000 * RAMP)]).writeto(tmp_path / "a.fits")
+@pytest.mark.parametrize("name", [None, "SCI"])
+def test_fields_in_extensions_of_one_name_or_none_are_told_apart(tmp_path, name):
+    units = [fits.ImageHDU(factor * RAMP, name=name) for factor in (1, 1000)]
+    fits.HDUList([fits.PrimaryHDU(), *units]).writeto(tmp_path / "a.fits")
     with pytest.raises(BadVolume, match="one field"):
         dataset_of(*(open_volume(tmp_path / "a.fits", name) for name in "12"))

@@ -38,7 +38,9 @@ def netcdf_parts(overlap=0):
 @pytest.mark.parametrize("overlap", [0, 1])
 def test_parts_are_placed_by_their_coordinates_and_grouped_by_their_times(routes, overlap):
     files = netcdf_parts(overlap)
-    for result in *routes.commands("--join", *files), routes.upload(*dlvr.join_parts(files, "rho")):
+    routes.native("--join", *files).check_refused("--part-count")
+    joined = dlvr.join_parts(files, "rho", part_count=12)
+    for result in *routes.commands("--join", "--part-count", 12, *files), routes.upload(*joined):
         result.check(*WHOLE[:, :, ::-1], origin=[-0.25, -0.35, 2], spacing=[0.5, 0.1, 2], times=[0.5, 1.5])
 
 
@@ -50,7 +52,7 @@ def test_parts_are_placed_by_an_attribute(routes):
         for rank, box in enumerate(BOXES)
     ]
     options = "--axes", "xyz", "--spacing", "0.5,0.5,0.5", "--scale", 3, *sorted(files)
-    for result in routes.commands("--offsets", "offset", *options):
+    for result in routes.commands("--offsets", "offset", "--part-count", 12, *options):
         result.check(3 * WHOLE[0], spacing=[0.5] * 3, times=[7])
     routes.native(*options).check_refused("--join")
     routes.native("--join", *options).check_refused("no even coordinates", "--offsets")

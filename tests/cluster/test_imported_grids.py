@@ -6,7 +6,7 @@ import h5py
 import numpy as np
 import pytest
 import xarray
-import zarr
+from zarr_stores import save_array
 
 import dlvr
 from import_routes import RAMP, Routes, field, hdf5
@@ -138,7 +138,8 @@ def test_a_vectors_components_are_no_coordinates(routes):
         result.check(x, spacing=[1, 1, 1])
     hdf5("b.h5", infall | {"step/x": [0, 2, 4], "step/y": [0, 1, 2, 3], "step/z": [4, 3, 2, 1, 0]})
     with h5py.File("b.h5") as file:
-        zarr.copy_all(file, zarr.open_group("store", mode="w"))
+        for name in *infall, "step/x", "step/y", "step/z":
+            save_array("store", file[name][...], name)
     for result in *routes.commands("--array", "velocity/z", "b.h5"), routes.python("--array", "velocity/z", "store"):
         result.check(z[::-1], spacing=[2, 1, 1])
 

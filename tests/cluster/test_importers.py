@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 import xarray
 import zarr
+from zarr_stores import save_array
 
 import dlvr
 from import_routes import RAMP, Routes, field, hdf5
@@ -226,36 +227,13 @@ def test_a_contiguous_array_with_holes_is_refused(routes):
         routes.upload(dlvr.Volume(file["run"], at=1)).check_refused("never written")
 
 
-def test_a_contiguous_array_that_was_only_begun_is_refused(routes):
-    with h5py.File("a.h5", "w") as file:
-        file.create_dataset("rho", RAMP.shape, "f4")[:2] = RAMP[:2]
-    for result in routes.commands("a.h5"):
-        result.check_refused("never written")
-
-
-def zarr_without_empty_chunks(values, chunks):
-    zarr.array(values, chunks=chunks, store="store", overwrite=True, write_empty_chunks=False)
-
-
-def test_a_dense_zarr_array_needs_every_chunk_and_a_background_does_not(routes):
-    zarr_without_empty_chunks(RAMP + 1, (2, 4, 3))
+def test_a_zarr_array_needs_every_chunk(routes):
+    save_array("store", RAMP + 1, chunks=(2, 4, 3))
     Path("store/1.0.0").unlink()
     for result in routes.python("store"), routes.upload(zarr.open("store", mode="r")):
         result.check_refused("incomplete", "--sparse")
     routes.python("--sparse", "store").check(np.where(RAMP // 200 == 1, 0, RAMP + 1))
     routes.python("--sparse", "--fill", 0, "store").check(np.where(RAMP // 200 == 1, np.nan, RAMP + 1))
-
-    run = np.stack([0 * RAMP, np.where(RAMP > 310, RAMP, 0), RAMP + 1])
-    zarr_without_empty_chunks(run, (1, 2, 4, 3))
-    routes.upload(*(dlvr.open_volume("store", at=at) for at in (1, 2))).check(*run[1:])
-    routes.python("--first-axis-is-time", "store").check_refused("--sparse")
-    routes.python("--first-axis-is-time", "--sparse", "store").check(*run)
-
-
-def test_a_zarr_array_with_a_background_that_has_lost_a_chunk_is_refused(routes):
-    zarr_without_empty_chunks(np.where(RAMP > 10, RAMP, 0), (2, 4, 3))
-    Path("store/1.0.0").unlink()
-    routes.python("store").check_refused("incomplete")
 
 
 def test_a_float32_mark_in_float64_values(routes):
@@ -347,25 +325,13 @@ def test_an_edit_does_not_turn_the_default_fill_of_a_packed_file_into_values(rou
     routes.upload(edited).check_refused("never written", "where()")
     routes.upload(edited.where(edited != fill)).check(np.where(RAMP < 300, edited, np.nan))
     edited.encoding.clear()
-    routes.upload(edited).check_refused("never written", f"fill_values=[{fill}]")
-    routes.upload(dlvr.Volume(edited, sparse=True)).check(edited)
+    routes.upload(edited).check(edited)
 
 
 def test_joined_packed_files_with_a_valid_range_load_once_the_user_vouches_for_them(routes):
     limits = {"valid_range": np.int16([-32500, 32500])}
     files = [packed_like_its_values(f"{n}.nc", n * RAMP.astype("f8"), **limits) for n in (1, 2)]
     routes.upload(*(dlvr.Volume(step, fill_values=[np.nan]) for step in xarray.concat(files, "time"))).check(*files)
-
-
-def test_a_computed_array_that_breaks_off_is_its_values_once_the_user_says_so(routes):
-    packed_like_its_values("a.nc", RAMP.astype("f8"))
-    with netCDF4.Dataset("a.nc", "a") as file:
-        file["rho"][3:] = np.ma.masked
-    read = xarray.load_dataarray("a.nc")
-    for computed in 2 * read, read.astype("f4"), read.where(read < 400):
-        routes.upload(computed).check_refused("never written", "fill_values=", "sparse=True")
-        routes.upload(dlvr.Volume(computed, sparse=True)).check(computed)
-    assert np.isnan(routes.python("a.nc").timesteps[0][3:]).all()
 
 
 @pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5}], ids=["plain", "packed"])
@@ -417,21 +383,6 @@ def test_a_valid_range_takes_only_values_that_are_known_to_be_its_files(routes, 
     if first == "deleted":
         Path("1").unlink()
     routes.upload(joined[1]).check_refused("joined", "valid_range")
-
-
-def test_a_zarr_array_that_stores_its_background_needs_every_chunk(routes):
-    values = np.where((RAMP > 10) & (RAMP < 400), RAMP, 0)
-    zarr.array(values, chunks=(2, 4, 3), store="store", write_empty_chunks=True)
-    routes.python("store").check(values)
-    Path("store/1.0.0").unlink()
-    routes.python("store").check_refused("incomplete", "--sparse")
-
-
-def test_a_zarr_array_that_ends_abruptly_at_the_faces_of_chunks_needs_the_users_word(routes):
-    values = np.where(RAMP < 200, RAMP + 1, 0)
-    zarr_without_empty_chunks(values, (2, 4, 3))
-    routes.python("store").check_refused("--sparse")
-    routes.python("--sparse", "store").check(values)
 
 
 def test_values_outside_the_valid_range_of_a_loaded_array_are_refused_with_cures_that_work(routes):
@@ -516,12 +467,6 @@ def test_a_timestep_with_no_data_is_never_saved_in_silence(routes):
     for result in routes.commands("empty.npy"):
         result.check(RAMP * np.nan)
         assert "empty.npy has no data at all" in result.said
-
-
-def test_a_zarr_chunk_that_is_empty_in_one_timestep_only_shows_nothing(routes):
-    run = np.stack([np.where((RAMP > 210) & (RAMP < 310), RAMP, 0), np.where((RAMP > 10) & (RAMP < 310), RAMP, 0)])
-    zarr_without_empty_chunks(run, (2, 2, 4, 3))
-    routes.python("--first-axis-is-time", "store").check(*run)
 
 
 @pytest.mark.parametrize(

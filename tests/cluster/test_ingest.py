@@ -126,9 +126,7 @@ def test_a_box_of_blocks_saves_what_single_blocks_would(cluster: Cluster) -> Non
 
 
 def test_the_last_voxel_of_a_raw_file_shows_in_the_far_corner(cluster: Cluster, tmp_path: Path) -> None:
-    with (tmp_path / "a.raw").open("wb") as file:
-        file.seek(48 * 48 * 59 - 1)
-        file.write(b"\x07")
+    (tmp_path / "a.raw").write_bytes(bytes(48 * 48 * 59 - 1) + b"\x07")
     cluster.run("ingest", "--dataset", "corner", "--shape", "48,48,59", "--type", "uint8", tmp_path / "a.raw")
     assert np.argwhere(read_back(cluster, "corner")).tolist() == [[58, 47, 47]]
 

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from astropy.io import fits
 
 import dlvr
 from import_routes import NAMES, RAMP, Routes, field, hdf5
@@ -85,18 +86,40 @@ def test_bare_values_join_converted_ones_once_their_units_are_stated(cluster, in
     np.testing.assert_allclose([read_back(cluster, name, n) for n in range(2)], [RAMP] * 2, rtol=1e-6)
 
 
-def test_a_title_like_a_time_of_day_may_carry_a_run_on(cluster, ingest):
-    for time in 800, 900, 1000, 1100, 2130:
+def test_a_title_that_may_give_a_time_of_day_needs_a_time_or_a_number(cluster, ingest):
+    for time in 800, 900:
         Path(f"{time}.vtk").write_text(
             f"# vtk DataFile Version 3.0\nwritten at time={time}\nASCII\nDATASET STRUCTURED_POINTS\nDIMENSIONS 2 2 2\n"
             "ORIGIN 0 0 0\nSPACING 1 1 1\nPOINT_DATA 8\nSCALARS rho float\nLOOKUP_TABLE default\n1 2 3 4 5 6 7 8\n"
         )
     name = next(NAMES)
-    assert "time of day" in ingest(name, "--append", "1000.vtk")[1]
-    assert ingest(name, "--append", "800.vtk", "900.vtk", "1000.vtk")[0] == 0
-    assert ingest(name, "--append", "1100.vtk")[0] == 0
-    assert "time of day" in ingest(name, "--append", "2130.vtk")[1]
-    assert cluster.call("GET", f"/v1/datasets/{name}").json()["times"] == [800, 900, 1000, 1100]
+    assert "time of day" in ingest(name, "--append", "800.vtk")[1]
+    assert ingest(name, "--append", "--times", "8,9", "800.vtk", "900.vtk")[0] == 0
+    assert cluster.call("GET", f"/v1/datasets/{name}").json()["times"] == [8, 9]
+    assert ingest(next(NAMES), "--append", "--first-timestep", 0, "800.vtk")[0] == 0
+
+
+@pytest.mark.parametrize("marks", [({}, {}), ({}, {"BTYPE": "error"}), ({"BTYPE": "flux"}, {}), ({"BTYPE": "I"},) * 2])
+def test_no_extension_of_fits_is_appended_to_the_primary_array(ingest, marks):
+    units = fits.PrimaryHDU(RAMP, fits.Header(marks[0])), fits.ImageHDU(RAMP, fits.Header(marks[1]))
+    fits.HDUList(list(units)).writeto("a.fits")
+    assert ingest(name := next(NAMES), "--append", "--time", 0, "--array", 0, "a.fits")[0] == 0
+    assert "--field" in ingest(name, "--append", "--time", 1, "--array", 1, "a.fits")[1]
+    assert ingest(name, "--append", "--time", 1, "--array", 0, "a.fits")[0] == 0
+
+
+@pytest.mark.parametrize("places", [("--times", "1", "1,9"), ("--first-timestep", "0", "0")], ids=["times", "numbers"])
+def test_an_append_of_other_values_adds_none_of_its_timesteps(cluster, ingest, places):
+    option, first, both = places
+    for n in range(3):
+        np.save(f"{n}.npy", RAMP + n)
+    name = next(NAMES)
+    assert ingest(name, "--append", option, first, "0.npy")[0] == 0
+    before = cluster.call("GET", f"/v1/datasets/{name}").json()
+    assert ingest(name, "--append", option, both, "--fill", -9, "1.npy", "2.npy")[0] == 1
+    assert cluster.call("GET", f"/v1/datasets/{name}").json() == before
+    assert ingest(name, "--append", option, both, "0.npy", "2.npy")[0] == 0
+    np.testing.assert_array_equal([read_back(cluster, name, n) for n in range(2)], [RAMP, RAMP + 2])
 
 
 @pytest.mark.parametrize(

@@ -177,6 +177,8 @@ def test_every_route_gives_the_same_physical_field(cluster, tmp_path, monkeypatc
     if kind in ("npy", "raw"):
         reading = {"axes": order, "origin": origin / LENGTHS[wanted[0]], "spacing": spacing / LENGTHS[wanted[0]]}
         reading |= {"shape": sizes, "type": "f8"} if kind == "raw" else {"ranks": ranks} if ranks.max() > 1 else {}
+    elif ranks.max() > 1:
+        reading = {"part_count": int(ranks.prod())}
 
     results = by_every_route(Routes(cluster), kind, paths, reading, described, bool(ranks.max() > 1))
     refusals = [result.said for result in results if not result.dataset]

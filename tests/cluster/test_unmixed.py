@@ -363,7 +363,6 @@ def test_forked_workers_share_no_connection(cluster, client, name):
         np.testing.assert_array_equal(read_back(cluster, name, step), values)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="timesteps are added before any values are compared")
 def test_an_append_of_other_values_adds_none_of_its_times(client):
     ones = np.ones((8, 8, 8), "f4")
     client.append("refused-times", ones, time=1, progress=False)

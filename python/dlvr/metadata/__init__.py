@@ -12,13 +12,12 @@ import numpy as np
 from ..encoding import Encoding, text_of
 from ..errors import BadVolume
 from ..grid import name_axes
+from .backing import gap_finder_of
 from .conventions import interpret
 from .described import Described, Sliceable
-from .hdf5 import h5netcdf_variable, hdf5_variable, linked_variable
-from .incomplete_sources import refuse_incomplete_source
-from .lost_chunks import refuse_lost_chunk
+from .hdf5 import constant_variable, h5netcdf_variable, hdf5_variable, linked_variable
+from .holes import hole_in_map, map_behind
 from .netcdf import netcdf_variable, xarray_variable
-from .unwritten import is_unwritten_in_map
 from .variable import Variable
 from .zarr_store import zarr_variable
 
@@ -28,6 +27,7 @@ __all__ = ["Described", "Sliceable"]
 _VARIABLES: dict[tuple[str, str], Callable[[Any], Variable]] = {
     ("h5py", "Dataset"): hdf5_variable,
     ("dlvr", "LinkedArray"): linked_variable,
+    ("dlvr", "ConstantRecord"): constant_variable,
     ("h5netcdf", "BaseVariable"): h5netcdf_variable,
     ("netCDF4", "Variable"): netcdf_variable,
     ("xarray", "DataArray"): xarray_variable,
@@ -47,6 +47,10 @@ def described(array: Sliceable | Described, order: str | None = None) -> Describ
     variable_of = next(filter(None, map(_VARIABLES.get, kinds)), None)
     found = interpret(variable_of(array), order) if variable_of else _of_no_known_library(array)
     found.field = "" if _GRAPH_KEY.fullmatch(found.field) else found.field
+    if type(array).__module__.partition(".")[0] in ("xarray", "dask"):
+        found.find_gap = gap_finder_of(array)
+    elif map_behind(array) is not None:
+        found.find_gap = partial(hole_in_map, array)
     return found
 
 
@@ -65,10 +69,6 @@ def _of_no_known_library(array: Sliceable) -> Described:
         field=text_of(getattr(array, "name", None) or "").rpartition("/")[2],
         units=text_of(attributes.get("units", getattr(array, "units", getattr(array, "unit", None) or ""))),
     )
-    if type(array).__module__.startswith("dask."):
-        found.is_unwritten = lambda *asked: refuse_lost_chunk(array, *asked) or refuse_incomplete_source(array, *asked)
-    elif isinstance(array, np.memmap) and array.filename:
-        found.is_unwritten = partial(is_unwritten_in_map, array)
     if isinstance(names := getattr(array, "dims", None) or getattr(array, "dimensions", None), tuple):
         name_axes(found.axes, [str(name) for name in names])
     return found

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 from ..errors import BadVolume
-from .unwritten import has_unwritten_hole
+from .holes import hole_in_array
 
 MAGIC = b"CDF\x01", b"CDF\x02", b"CDF\x05"
 _BYTES_BY_TYPE = dict(enumerate((1, 1, 2, 4, 4, 8, 1, 2, 4, 8, 8), start=1))
@@ -61,20 +61,21 @@ class _Header:
         return max(ends + [end + (records - 1) * record for end, _ in in_records])
 
 
-def has_hole(path: Path, number: int, array: Any, box: list[slice]) -> bool:
-    """Whether this box of the variable with this number was left unwritten. False for any other kind of file."""
+def hole_in_variable(path: Path, number: int, array: Any, box: list[slice]) -> str:
+    """In this box of the variable with this number. Any other kind of file has none."""
     if not path.is_file():
-        return False
+        return ""
     with path.open("rb") as file:
         if (magic := file.read(4)) not in MAGIC:
-            return False
+            return ""
         (header := _Header(file, magic[3])).needed_bytes()
         start, in_records = header.starts[number]
         shape, width = array.shape[in_records:], array.dtype.itemsize
-        return any(
-            has_unwritten_hole(file.fileno(), start + record * header.record_bytes, shape, width, box[in_records:])
+        holes = (
+            hole_in_array(file.fileno(), start + record * header.record_bytes, shape, width, box[in_records:])
             for record in (range(box[0].start, box[0].stop) if in_records else [0])
         )
+        return next(filter(None, holes), "")
 
 
 def require_whole(path: Path) -> None:

@@ -25,7 +25,7 @@ _MERELY_ALIKE = 3  # As walltime and timestep are.
 def interpret(variable: Variable, order: str | None) -> Described:
     axes = [_dimension(variable, number) for number in range(len(variable.dimensions))]
     found = Described(variable.array, _encoding_of(variable), axes, units=variable.units, path=variable.path)
-    found.is_unwritten, found.other_files = variable.is_unwritten, variable.other_files
+    found.find_gap, found.other_files = variable.find_gap, variable.other_files
     found.group, found.field, found.raw_offset = variable.group.strip("/"), variable.name, variable.raw_offset
     found.lost_bounds = [variable.dimensions.index(name) for name in variable.lost_bounds]
     outer, _, vector = found.group.rpartition("/")

@@ -8,14 +8,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
-import numpy as np
-
 from ..encoding import Encoding
 from ..errors import BadVolume
 from ..grid import Axis
 
-# Whether some of array[key] was never written, and reads as a stored number that the function takes for data.
-FinderOfUnwritten = Callable[[Any, Callable[[Any], bool]], bool]
+# Says what in a file's structure shows that some of array[key] was never written. "" if nothing does.
+GapFinder = Callable[[Any], str]
 
 
 class Sliceable(Protocol):
@@ -44,19 +42,8 @@ def as_slices(key: Any) -> list[slice]:
     return [cut if isinstance(cut, slice) else slice(cut, cut + 1) for cut in key]
 
 
-def computed(array: Sliceable) -> LazyArray:
-    """Gives NumPy's arrays for one of xarray or Dask. xarray can misread a plain index after a lazy transpose."""
-
-    def read(key: Any) -> Any:
-        return np.asarray(array[tuple(as_slices(key))])[
-            tuple(slice(None) if isinstance(it, slice) else 0 for it in key)
-        ]
-
-    return LazyArray(array.shape, array.dtype, read)
-
-
-def nothing_is_unwritten(key: Any, is_data: Callable[[Any], bool]) -> bool:
-    return False
+def no_gap(key: Any) -> str:
+    return ""
 
 
 def _time_on(axis: Axis, index: int) -> tuple[float | None, str]:
@@ -73,7 +60,7 @@ class Described:
     irregularity: str = ""  # Why the grid is no box of equal cells, where the axes alone do not show it.
     grid_may_be_fields: bool = False  # It is from arrays with three axes, which only their names make coordinates.
     doubt_of_order: str = ""  # Why only the user can say which axis is which, though the axes alone would tell.
-    doubt_of_time: str = ""  # The refusal, if the user gives none in place of its own.
+    doubt_of_time: str = ""  # The refusal if it needs a time, and the user gives none.
     lost_bounds: Sequence[int] = ()  # The axes whose cells' bounds are out of reach.
     unread: Sequence[str] = ()  # What lies beside it and may place it, but was not understood.
     triples: dict[str, Any] = dataclasses.field(default_factory=dict)  # All threes of numbers beside it, by path.
@@ -88,7 +75,9 @@ class Described:
     # Which axes descended for release 0.4.0, if it took them for z, y and x, whatever else the file says of them.
     former_descents: Sequence[bool] = ()
     date: str = ""  # From which its times may count.
-    is_unwritten: FinderOfUnwritten = nothing_is_unwritten
+    has_unrecorded_clock: bool = False  # Its times rest on a date or an offset that a dataset does not record.
+    find_gap: GapFinder = no_gap
+    has_wrong_checksum: bool = False
     other_files: Sequence[str] = ()  # That hold some of its values.
     raw_offset: int | None = None  # Where it starts, if it lies in its one file in one piece, in C's order.
     ghosts: Any = None  # Sliced as the array is, it gives True for copies of what another piece owns.

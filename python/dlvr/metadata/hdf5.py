@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import os
 from collections import ChainMap
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -17,8 +17,8 @@ from ..encoding import Encoding, netcdf_default_fill
 from ..errors import BadVolume
 from ..pieces import chunks_meeting
 from .described import as_slices
+from .holes import hole_between, hole_in_array
 from .surroundings import Group, is_bare_dimension
-from .unwritten import breaks_off, has_empty_part, has_unwritten_hole, has_unwritten_zeros
 from .variable import Variable
 
 # Objects or attributes at a file's root that show it to be FLASH's, Athena++'s, Parthenon's, GAMER's, Chombo's or GDF.
@@ -53,6 +53,26 @@ def linked_variable(linked: LinkedArray) -> Variable:
     return replace(variable, root=Group(members, ChainMap(roots[0].attrs, roots[1].attrs)))
 
 
+@dataclass
+class ConstantRecord:
+    """openPMD stores a uniform component as a group, whose attributes are its value and its shape."""
+
+    group: Any
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return tuple(np.ravel(self.group.attrs["shape"]).tolist())
+
+
+def constant_variable(record: ConstantRecord) -> Variable:
+    group, groups = record.group, _groups_around(record.group)
+    values = np.broadcast_to(np.ravel(group.attrs["value"])[0], record.shape)
+    attributes = {name: value for name, value in group.attrs.items() if name not in ("value", "shape")}
+    above, names = [it.attrs for it in groups], [""] * values.ndim
+    variable = Variable(values, _last_part(group), names, attributes, Encoding, lambda *_: None, above)
+    return replace(variable, path=group.file.filename, group=groups[0].name)
+
+
 def hdf5_variable(array: Any, around_link: Sequence[Any] = ()) -> Variable:
     require_no_mesh_blocks(array.file)
     if "VTKHDF" in array.file:
@@ -60,7 +80,7 @@ def hdf5_variable(array: Any, around_link: Sequence[Any] = ()) -> Variable:
     _require_filters(array)
     files = sorted(set(_whole_files(array)))
     variable = replace(_variable(array, around_link), root=array.file, other_files=files, raw_offset=_raw_offset(array))
-    return replace(variable, is_unwritten=partial(_is_unwritten, array))
+    return replace(variable, find_gap=partial(hdf5_gap, array))
 
 
 def _require_filters(array: Any) -> None:
@@ -87,74 +107,85 @@ def h5netcdf_variable(array: Any) -> Variable:
     return hdf5_variable(stored)
 
 
-def _filling(array: Any) -> Any:
+def hdf5_gap(array: Any, key: Any, file: int | None = None) -> str:
+    """HDF5 gives an array, or a chunk of it, storage when that is first written. What a writer has not reached of
+    storage that it has is a hole. `file` is the descriptor of one that is open as a stream.
+    """
+    box = as_slices(key)
+    if array.is_virtual:
+        return _gap_in_sources(array)
+    if array.external:
+        return next(filter(None, (_hole_in_file(*place) for place in _external_places(array))), "")
+    if any(cut.stop > size for cut, size in zip(box, array.shape, strict=True)):
+        return "It has fewer records than the other variables of its file."
+    if array.chunks and (corner := _absent_chunk(array, box)):
+        return f"Its chunk at {corner} is absent."
+    if not array.id.get_storage_size():
+        return "It has no storage."
+    if file is None and array.file.driver == "sec2":
+        if array.file.mode != "r":
+            array.file.flush()
+        file = array.file.id.get_vfd_handle()
+    return "" if file is None else _hole_in_storage(array, box, file)
+
+
+def _gap_in_sources(array: Any) -> str:
+    """A virtual array is checked as a whole."""
     import h5py
 
-    properties = array.id.get_create_plist()
-    is_filled = properties.get_fill_time() != h5py.h5d.FILL_TIME_NEVER
-    return array.fillvalue if is_filled and properties.fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED else 0
+    for part in array.virtual_sources():
+        with h5py.File(path := _file_of(array, part), "r") as file:
+            if gap := hdf5_gap(source := file[part.dset_name], [slice(0, n) for n in source.shape]):
+                return f"That part is in {path}. {gap}"
+    return "It is virtual, and its sources do not cover it." * bool(_mapped_count(array) < array.size)
 
 
-def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
-    """HDF5 gives an array, or a chunk of it, storage when it is first written, unless it was asked to do so early."""
-    import h5py
-
-    box, fill = as_slices(key), _filling(array)
-    if array.is_virtual:  # It is judged as a whole.
-        for part in array.virtual_sources():
-            with h5py.File(_file_of(array, part), "r") as file:
-                if _is_unwritten(source := file[part.dset_name], [slice(0, n) for n in source.shape], is_data):
-                    return True
-        return bool(_mapped_count(array) < array.size)
-    if _lacks_chunk(array, box) if array.chunks else not array.external and _has_hole(array, box):
-        return True
-    if has_unwritten_zeros(array, key, is_data, array.chunks):  # Writers may fill it themselves.
-        return True
-    if not is_data(fill):  # NetCDF's fill is also what its writers mask values with.
-        return bool(np.isnan(fill)) and "_FillValue" not in array.attrs and breaks_off(array, box, fill)
-    properties = array.id.get_create_plist()
-    is_early = properties.get_alloc_time() == h5py.h5d.ALLOC_TIME_EARLY and properties.get_layout() != h5py.h5d.COMPACT
-    return bool(is_early or fill != 0) and has_empty_part(array, box, fill, array.chunks)
+def _corners(array: Any, box: list[slice]) -> Iterator[tuple[int, ...]]:
+    return (tuple(np.multiply(index, array.chunks).tolist()) for index, _ in chunks_meeting(box, array.chunks))
 
 
-def lacks_storage(path: Path, array: Any, box: list[slice]) -> bool:
-    """Whether some of the box has none, and no fill value. The file may be open as a stream."""
-    if _filling(array) != 0 or array.is_virtual or array.external:
-        return False
-    if array.chunks:
-        return _lacks_chunk(array, box)
-    if (start := array.id.get_offset()) is None:
-        return not array.id.get_storage_size()
-    with path.open("rb") as file:
-        return has_unwritten_hole(file.fileno(), start, array.shape, array.dtype.itemsize, box)
-
-
-def _lacks_chunk(array: Any, box: list[slice]) -> bool:
+def _absent_chunk(array: Any, box: list[slice]) -> tuple[int, ...] | None:
     if array.id.get_num_chunks() == math.prod(-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True)):
-        return False
-    try:
-        for corner in (tuple(np.multiply(index, array.chunks)) for index, _ in chunks_meeting(box, array.chunks)):
+        return None
+    for corner in _corners(array, box):
+        try:
             array.id.read_direct_chunk(corner)  # Asking for its address searches all the others.
-    except (OSError, RuntimeError, ValueError):
-        return True
-    return False
+        except (OSError, RuntimeError, ValueError):
+            return corner
+    return None
 
 
-def _has_hole(array: Any, box: list[slice]) -> bool:
-    """What a writer never reached of a contiguous array is a hole in the file."""
-    if array.id.get_storage_size() == 0:
-        return True
-    start = array.id.get_offset()
-    if start is None or array.file.driver != "sec2":
-        return False
-    file = array.file.id.get_vfd_handle()
-    if array.file.mode != "r":
-        array.file.flush()
-    position = os.lseek(file, 0, os.SEEK_CUR)  # HDF5 may count on it.
-    try:
-        return has_unwritten_hole(file, start, array.shape, array.id.get_type().get_size(), box)
-    finally:
-        os.lseek(file, position, os.SEEK_SET)
+def _hole_in_storage(array: Any, box: list[slice], file: int) -> str:
+    """Chunks have storage before they are written only if that was asked for, as parallel HDF5 does."""
+    from h5py import h5d
+
+    width, properties = array.id.get_type().get_size(), array.id.get_create_plist()
+    if not array.chunks:
+        start = array.id.get_offset()  # A compact array has none.
+        return "" if start is None else hole_in_array(file, start, array.shape, width, box)
+    is_sized_first = properties.get_alloc_time() == h5d.ALLOC_TIME_EARLY and not properties.get_nfilters()
+    if not is_sized_first or not hole_between(file, 0, os.fstat(file).st_size):
+        return ""
+    for corner, (_, part) in zip(_corners(array, box), chunks_meeting(box, array.chunks), strict=True):
+        within = [slice(cut.start - at, cut.stop - at) for cut, at in zip(part, corner, strict=True)]
+        start = array.id.get_chunk_info_by_coord(corner).byte_offset
+        if hole := hole_in_array(file, start, array.chunks, width, within):
+            return hole
+    return ""
+
+
+def _hole_in_file(path: Path, start: int, end: int) -> str:
+    with path.open("rb") as file:
+        return hole_between(file.fileno(), start, end)
+
+
+def _external_places(array: Any) -> Iterator[tuple[Path, int, int]]:
+    """The files that hold an external array's values, with their first byte and their end in each."""
+    left = math.prod(array.shape) * array.dtype.itemsize
+    for name, offset, size in array.external or []:
+        needed, left = min(size, left), left - min(size, left)
+        if needed:
+            yield Path(os.fsdecode(array.id.get_access_plist().get_efile_prefix()), name), offset, offset + needed
 
 
 def _mapped_count(array: Any) -> int:
@@ -191,12 +222,18 @@ def _with_records(scale: Variable, count: int) -> Variable:
     return replace(scale, array=scale.array[:count])
 
 
-def _variable(array: Any, around_link: Sequence[Any] = ()) -> Variable:
-    import h5py
-
+def _groups_around(array: Any) -> list[Any]:
+    """Innermost first."""
     groups = [array.parent] if array.name else []
     while groups and groups[-1].name != "/":
         groups.append(groups[-1].parent)
+    return groups
+
+
+def _variable(array: Any, around_link: Sequence[Any] = ()) -> Variable:
+    import h5py
+
+    groups = _groups_around(array)
     place, groups = groups[0].name if groups else "", [*(it for it in groups if it not in around_link), *around_link]
     scales: list[Any] = [axis[0] if len(axis) else None for axis in array.dims]
     names = [axis.label or (_last_part(scale) if scale else "") for axis, scale in zip(array.dims, scales, strict=True)]
@@ -225,15 +262,12 @@ def _whole_files(array: Any) -> Iterator[str]:
     import h5py
 
     yield os.path.abspath(array.file.filename)
-    left = math.prod(array.shape) * array.dtype.itemsize
-    for name, offset, size in array.external or []:
-        path = Path(os.fsdecode(array.id.get_access_plist().get_efile_prefix()), name)
-        needed, left = min(size, left), left - min(size, left)
-        if needed and not path.exists():
+    for path, _, end in _external_places(array):
+        if not path.exists():
             raise BadVolume(f"its values are in {path}, which is not there. Run from the folder that has that file.")
-        if needed and path.stat().st_size < offset + needed:
-            raise BadVolume(f"it is incomplete: {path} needs {offset + needed} bytes. Copy that file again.")
-        yield from [os.path.abspath(path)] * bool(needed)
+        if path.stat().st_size < end:
+            raise BadVolume(f"it is incomplete: {path} needs {end} bytes. Copy that file again.")
+        yield os.path.abspath(path)
 
     for part in array.virtual_sources() if array.is_virtual else []:
         with h5py.File(found := _file_of(array, part), "r") as file:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -12,14 +11,11 @@ import numpy as np
 
 from ..encoding import Encoding, marks_of_no_data, netcdf_default_fill
 from ..errors import BadVolume
-from .classic_netcdf import has_hole, require_whole
-from .default_fill import refuse_default_fill
-from .described import LazyArray, as_slices, computed
-from .incomplete_sources import has_unfilled_gap, refuse_incomplete_source
-from .lost_chunks import may_be_from_zarr, refuse_lost_chunk
+from .classic_netcdf import hole_in_variable, require_whole
+from .described import LazyArray, as_slices
+from .hdf5 import hdf5_gap
 from .source_files import bounds_of, has_lost_bounds
 from .surroundings import Group
-from .unwritten import has_unwritten_zeros
 from .variable import Variable
 
 _PACKING = "scale_factor", "add_offset", "_Unsigned"
@@ -33,25 +29,31 @@ _MARKS_OR_VALUES = (
 _READ_AS_SIGNED = "its valid range marks it as unsigned, which xarray has overlooked. Use dlvr.open_volume(FILE)."
 
 
+def netcdf_gap(array: Any, key: Any) -> str:
+    """netCDF4 does not tell what has storage, so the file is asked."""
+    group = array.group()
+    if not (path := Path(group.filepath())).is_file():
+        return ""
+    if group.disk_format != "HDF5":
+        return hole_in_variable(path, list(group.variables).index(array.name), array, as_slices(key))
+    import h5py
+
+    group.sync()  # Its writer may be this very handle.
+    # A stream shares none of HDF5's state with that handle, which a second one by path can crash.
+    with path.open("rb") as stream, h5py.File(stream, "r") as file:
+        members = file[group.path]
+        return hdf5_gap(members.get(f"_nc4_non_coord_{array.name}") or members[array.name], key, stream.fileno())
+
+
 def netcdf_variable(array: Any) -> Variable:
     def contents(group: Any) -> Group:
         return Group(group.variables | {name: contents(it) for name, it in group.groups.items()}, group.__dict__)
 
-    def is_unwritten(key: Any, is_data: Callable[[Any], bool]) -> bool:
-        """Writers may switch the filling off."""
-        chunks = array.chunking()
-        if has_unwritten_zeros(variable.array, key, is_data, chunks if isinstance(chunks, list) else None):
-            return True
-        if root.disk_format != "HDF5":
-            return has_hole(path, list(array.group().variables).index(array.name), array, as_slices(key))
-        root.sync()  # Its writer may be this very handle.
-        return has_unfilled_gap(path, f"{variable.group.rstrip('/')}/{array.name}", as_slices(key))
-
-    require_whole(path := Path(array.group().filepath()).absolute())
+    require_whole(Path(array.group().filepath()))
     variable, root = _netcdf_variable(array), array.group()
     while root.parent is not None:
         root = root.parent
-    return replace(variable, root=contents(root), is_unwritten=is_unwritten)
+    return replace(variable, root=contents(root), find_gap=partial(netcdf_gap, array))
 
 
 def _netcdf_variable(array: Any) -> Variable:
@@ -100,23 +102,8 @@ def xarray_variable(array: Any) -> Variable:
     auxiliary = " ".join(str(name) for name in coordinates if name not in array.dims)
     attributes = {**array.attrs, "coordinates": auxiliary}
     root = Group({str(name): other.variable for name, other in coordinates.items()}, {})
-    finders = [refuse_default_fill] * ("dtype" not in array.encoding and "_FillValue" not in array.attrs)
-    finders += [refuse_lost_chunk] * may_be_from_zarr(array) + [refuse_incomplete_source]
-    finders += [_has_unwritten_zeros] * Path(array.encoding.get("source", "")).is_file()
-    variable.is_unwritten = partial(_any_finds, finders, array)
     variable.lost_bounds = [str(name) for name in array.dims if name in coordinates and has_lost_bounds(array, name)]
     return replace(variable, attributes=attributes, find=find, root=root)
-
-
-def _has_unwritten_zeros(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
-    chunks = [max(sides) for sides in array.chunks or ()]
-    if not chunks and (stored := array.encoding.get("chunksizes")) and not array._in_memory:
-        chunks = [*[1] * array.ndim, *stored][-array.ndim :]  # A guess, if indexing has changed its axes.
-    return has_unwritten_zeros(computed(getattr(array, "variable", array)), key, is_data, chunks)
-
-
-def _any_finds(finders: list[Any], *arguments: Any) -> bool:
-    return any(finder(*arguments) for finder in finders)
 
 
 def _as_numbers(times: Any) -> Any:

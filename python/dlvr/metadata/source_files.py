@@ -16,10 +16,16 @@ from ..encoding import text_of
 from ..grid import TOLERANCE
 
 _NETCDF_WRAPPERS = "NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper"
+_SOURCES = {
+    "xarray": ("ZarrArrayWrapper", *_NETCDF_WRAPPERS),
+    "zarr": ("Array",),
+    "h5py": ("Dataset",),
+    "netCDF4": ("Variable",),
+}
 
 
 @contextlib.contextmanager
-def variables_in(path: Path) -> Iterator[list[tuple[str, Any, Any]]]:
+def _variables_in(path: Path) -> Iterator[list[tuple[str, Any, Any]]]:
     """Each one's name, stored numbers and attributes."""
     import h5py
 
@@ -38,46 +44,45 @@ def variables_in(path: Path) -> Iterator[list[tuple[str, Any, Any]]]:
         yield [(name, it, it.__dict__) for name, it in file.variables.items()]
 
 
-def _objects_behind(array: Any) -> Iterator[tuple[str, str, Any]]:
-    """What it still refers to, with each one's library and class. This needs no knowledge of how they are arranged."""
-    waiting, seen = [array], set()
+def library_of(item: Any) -> str:
+    return str(type(item).__module__).partition(".")[0]
+
+
+def _is_source(item: Any) -> bool:
+    return type(item).__name__ in _SOURCES.get(library_of(item), ())
+
+
+def is_plumbing(item: Any) -> bool:
+    """Whether it is a part of an array of xarray or Dask that may lead to a source."""
+    return isinstance(item, dict | list | tuple) or (library_of(item) in ("dask", "xarray") and not _is_source(item))
+
+
+def sources_behind(array: Any) -> list[Any]:
+    """The stored arrays that it has yet to read, or xarray's wrappers of them. They may be arranged in any way."""
+    waiting, seen = [array], {}
     while waiting:
-        if id(item := waiting.pop()) in seen:
-            continue
-        seen.add(id(item))
-        library, kind = type(item).__module__.partition(".")[0], type(item).__name__
-        yield library, kind, item
-        is_inner = library in ("dask", "xarray") and kind not in ("ZarrArrayWrapper", *_NETCDF_WRAPPERS)
-        if is_inner or isinstance(item, dict | list | tuple):
-            waiting += gc.get_referents(item)
+        if id(item := waiting.pop()) not in seen:
+            seen[id(item)] = item
+            waiting += gc.get_referents(item) if is_plumbing(item) else ()
+    return list(filter(_is_source, seen.values()))
 
 
-def has_operand_in_memory(array: Any) -> bool:
-    """One of two axes or more, which may have been computed from any part of its sources."""
-    items = (item for *_, item in _objects_behind(getattr(array, "variable", array)))
-    return any(isinstance(item, np.ndarray) and item.ndim > 1 and item.size > 1 for item in items)
+def stored_array_of(source: Any) -> Any:
+    """One of Zarr, h5py or netCDF4."""
+    stored = source.get_array() if library_of(source) == "xarray" else source
+    return stored._h5ds if library_of(stored) == "h5netcdf" else stored
 
 
-def readers_of_stores(array: Any) -> Iterator[tuple[Any, Any]]:
-    """The arrays of Zarr that it still refers to, each after the object that it reads it by."""
-    for library, kind, item in _objects_behind(array):
-        if (library, kind) in (("zarr", "Array"), ("xarray", "ZarrArrayWrapper")):
-            yield item, item if library == "zarr" else item.get_array()
+def _stores_behind(array: Any) -> Iterator[Any]:
+    return (stored for stored in map(stored_array_of, sources_behind(array)) if library_of(stored) == "zarr")
 
 
-def stores_behind(array: Any) -> Iterator[Any]:
-    return (store for _, store in readers_of_stores(array))
-
-
-def variables_behind(array: Any) -> dict[tuple[Path, str], list[Any]]:
-    """The files and names of the NetCDF variables that it may come from, with any objects that still read them."""
-    found: dict[tuple[Any, Any], list[Any]] = {}
-    if hasattr(array, "coords"):
-        found = {(each.encoding.get("source", ""), array.name): [] for each in (array, *array.coords.values())}
-    for item in (item for _, kind, item in _objects_behind(array) if kind in _NETCDF_WRAPPERS):
-        found.setdefault((getattr(item.datastore, "_filename", ""), item.variable_name), []).append(item)
-    files = (place for place in found if isinstance(place[0], str) and os.path.isfile(place[0]))
-    return {(Path(path), str(name)): found[path, name] for path, name in files}
+def _files_behind(array: Any) -> list[Path]:
+    """The NetCDF files that it, or any of its coordinates, may come from."""
+    names = [each.encoding.get("source", "") for each in (array, *array.coords.values())]
+    wrappers = (source for source in sources_behind(array) if type(source).__name__ in _NETCDF_WRAPPERS)
+    names += [getattr(wrapper.datastore, "_filename", "") for wrapper in wrappers]
+    return [Path(name) for name in names if isinstance(name, str) and os.path.isfile(name)]
 
 
 def has_lost_bounds(array: Any, dimension: Any) -> bool:
@@ -86,7 +91,7 @@ def has_lost_bounds(array: Any, dimension: Any) -> bool:
     if not _name_of_bounds(coordinate):
         if "dtype" in coordinate.encoding:  # It is as it was stored.
             return False
-    elif not os.path.isfile(coordinate.encoding.get("source", "")) and next(stores_behind(array), None) is None:
+    elif not os.path.isfile(coordinate.encoding.get("source", "")) and next(_stores_behind(array), None) is None:
         return True
     if coordinate.dtype.kind not in "fiu" or bounds_of(array, coordinate) is not None:
         return False
@@ -125,7 +130,7 @@ def _stored_bounds(array: Any, coordinate: Any) -> tuple[Any, Any] | None:
         return values, pairs
 
     errors = ImportError, OSError, KeyError, TypeError, ValueError
-    for store in itertools.islice(stores_behind(array), 1):
+    for store in itertools.islice(_stores_behind(array), 1):
         with contextlib.suppress(*errors):
             import zarr
 
@@ -135,8 +140,8 @@ def _stored_bounds(array: Any, coordinate: Any) -> tuple[Any, Any] | None:
             names = coordinate.name, str(group[coordinate.name].attrs["bounds"])  # Not every store can be listed.
             return among((name, group[name], group[name].attrs) for name in names)
     own = Path(coordinate.encoding.get("source", ""))
-    for path in [own] if own.is_file() else [path for path, _ in variables_behind(array)][:1]:
-        with contextlib.suppress(*errors), variables_in(path) as variables:
+    for path in [own] if own.is_file() else _files_behind(array)[:1]:
+        with contextlib.suppress(*errors), _variables_in(path) as variables:
             return among(variables)
     return None
 

@@ -22,10 +22,13 @@ _OF_A_LENGTH = re.compile(
     rf"(d|delta_?){_AXIS}(_.{{1,4}})?|l_?[xyz]|{_AXIS}_?(min|max|lo|hi)"
     r"|.*(spacing|(cell|voxel|pixel|box)[_ ]?(size|width|len)).*"
 )
-_OF_A_BOX = re.compile(r"size|width|len|resolution|extent|bound|box|domain|origin|edge|corner|delta|spacing|lo$|hi$")
-_OF_AN_ORDER = re.compile(
-    r"axes|axis\w+|dims|dimensions|dim\w*_(names|labels)|(data|index|memory|storage|array|dim\w*)?_?order|indexing"
+_OF_A_BOX = re.compile(
+    r"((domain|box|grid|prob)_?)?(bounds|extents?|origin|(left|right)_?edge|(low|high|lower|upper)_?corner)"
+    r"|(domain|box|grid|prob)_?(size|width|len|lengths?|lo|hi)|domain|box|delta|element_size\w*"
 )
+_OF_AXES = re.compile(r"axes|axis_?(names|labels|order)|dims|dimensions|dim\w*_(names|labels)")
+_OF_A_LAYOUT = re.compile(r"(data|index|memory|storage|array|dim\w*)?_?order|indexing")
+_OTHER_LAYOUT = re.compile(r"f|fortran.*|col(umn)?.?major|ij|xy")
 _OF_COORDINATES = re.compile(r"x+|y+|z+|x[123]\w?|r|radius|.*coord.*|grid\w*|mesh\w*")
 
 # Of names that differ only in their numbers, as the groups of thousands of timesteps do.
@@ -102,12 +105,12 @@ def _is_named_like_an_axis(name: str) -> bool:
 
 
 def _may_be_lengths(name: str, item: Any) -> bool:
-    """A cell's size or a box's, by its name, or three floats that could be one."""
+    """Whether codes give a cell's size or a box's that name, and that many numbers."""
     size = math.prod(item.shape)
-    if (size <= 3 and _OF_A_LENGTH.fullmatch(name)) or (size in (3, 6) and _OF_A_BOX.search(name)):
-        return "chunk" not in name
-    is_shaped_so = (size == 3 and role_of(name) != "t") or (size == 1 and name == "resolution")
-    return is_shaped_so and np.dtype(item.dtype).kind == "f" and bool(np.all(item[...] > 0))
+    if name == "resolution":  # In integers, it counts the cells.
+        return size in (1, 3) and np.dtype(item.dtype).kind == "f"
+    is_named_so = (size <= 3 and _OF_A_LENGTH.fullmatch(name)) or (size in (3, 6) and _OF_A_BOX.fullmatch(name))
+    return bool(is_named_so) and "chunk" not in name
 
 
 def _may_be_coordinates(name: str, item: Any, sides: set[int]) -> bool:
@@ -139,7 +142,9 @@ def _note_text(found: Described, path: str, name: str, item: Any) -> None:
     letters = re.sub("time|[^a-z]|[nt]", "", text)
     if re.search("geometry|coord", name) and re.match("spheric|cylindric|polar", text):
         found.irregularity = CURVED
-    elif letters not in ("zyx", "c", "") and (letters in ORDERS or _OF_AN_ORDER.fullmatch(name)):
+    elif (letters not in ("zyx", "") and (letters in ORDERS or _OF_AXES.fullmatch(name))) or (
+        _OF_A_LAYOUT.fullmatch(name) and _OTHER_LAYOUT.fullmatch(text)
+    ):
         is_unnamed = not any(axis.role for axis in found.axes[-3:])
         found.doubt_of_order = f"its file has {_shown(path, item)}" if is_unnamed else found.doubt_of_order
 

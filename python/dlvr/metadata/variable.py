@@ -12,7 +12,7 @@ import numpy.typing as npt
 
 from ..encoding import Encoding, text_of
 from ..grid import Extent, agreed, role_of
-from .described import FinderOfUnwritten, Sliceable, nothing_is_unwritten
+from .described import GapFinder, Sliceable, no_gap
 
 _PRESSURE = r"[hk]?pa|(hecto)?pascals?|[md]b|(m|d|milli|deci)?bars?|atm"
 _SIGNS = (
@@ -44,7 +44,7 @@ class Variable:
     path: str = ""
     group: str = ""
     root: Any = None  # Its file's outermost group: arrays and groups by name, with `attrs`.
-    is_unwritten: FinderOfUnwritten = nothing_is_unwritten  # This and the next two are those of Described.
+    find_gap: GapFinder = no_gap  # This and the next two are those of Described.
     other_files: Sequence[str] = ()
     raw_offset: int | None = None
     lost_bounds: Sequence[str] = ()  # The dimensions whose cells' bounds are out of reach.

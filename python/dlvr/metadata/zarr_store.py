@@ -7,7 +7,6 @@ import contextlib
 import functools
 import math
 import struct
-import sys
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import PurePosixPath
@@ -18,11 +17,8 @@ import numpy.typing as npt
 
 from ..encoding import Encoding
 from ..errors import BadVolume
-from ..pieces import Box, boxes, chunks_meeting
-from .chunk_faces import is_cut_off
+from ..pieces import chunks_meeting
 from .described import LazyArray, as_slices
-from .source_reads import Reads
-from .unwritten import breaks_off, has_unwritten_zeros, is_fill
 from .variable import Variable
 
 _MOST_CHUNKS_LISTED = 65536  # A small slice of a huge archive must not wait for a list of all the rest.
@@ -138,73 +134,42 @@ def _guarded(array: Any) -> LazyArray:
     return LazyArray(array.shape, array.dtype, read)
 
 
-def _hidden_chunks(array: Any) -> Sequence[int] | None:
-    """The shape of the innermost, if its shards are nested or transposed, so that their index does not show them."""
-    codecs, order, found = list(getattr(getattr(array, "metadata", None), "codecs", ())), np.arange(array.ndim), []
+def _has_hidden_chunks(array: Any) -> bool:
+    """Whether its shards are nested or transposed, so that their index does not show the innermost."""
+    codecs, depth = list(getattr(getattr(array, "metadata", None), "codecs", ())), 0
     while codecs:
         if hasattr(codec := codecs.pop(0), "chunk_shape"):
-            found.append(np.array(codec.chunk_shape)[np.argsort(order)].tolist())
-            codecs = list(codec.codecs)
-        elif type(codec).__name__ == "TransposeCodec":
-            order = order[list(codec.order)]
-    return found[-1] if len(found) > bool(getattr(array, "shards", None)) else None
+            codecs, depth = list(codec.codecs), depth + 1
+    return depth > bool(getattr(array, "shards", None))
 
 
-def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
-    """Writers may leave out chunks of only the fill value. They then store none such, and the field ends before."""
-    box, fill, values, is_stored = as_slices(key), array.fill_value or 0, _guarded(array), _finder_of_chunks(array)
-    chunks = dict(chunks_meeting(box, array.chunks))
-    if hidden := _hidden_chunks(array):
-        parts = (is_fill(values[part], fill) for part in chunks.values())
-        return any(part[inner].all() for part in parts for inner in boxes(part.shape, hidden))
-    if all(map(is_stored, chunks)):
-        if fill == 0:
-            return has_unwritten_zeros(values, key, is_data, array.chunks)
-        return is_data(fill) and breaks_off(values, box, fill)
-    has_background = any(is_fill(values[chunks[index]], fill).any() for index in filter(is_stored, chunks))
-    if array.fill_value is None or not has_background:
-        return True
-    for index in filter(is_stored, chunks):
-        stored = values[tuple(slice(n * side, n * side + side) for n, side in zip(index, array.chunks, strict=True))]
-        if stored.tobytes() == np.full_like(stored, fill).tobytes():  # -0.0 is not 0.
-            return True
-    is_field = LazyArray(array.shape, bool, lambda key: ~is_fill(values[key], fill))
-    return is_cut_off(
-        is_field, chunks, {index for index in chunks if not is_stored(index)}, is_masked=not is_data(fill)
-    )
+def _finder_of_hidden_chunks(array: Any) -> Callable[[Sequence[slice]], bool]:
+    """Only what is absent reads otherwise under another fill value."""
+    import zarr
+
+    metadata = replace(array.metadata, fill_value=array.dtype.type(not array.fill_value))
+    refilled = zarr.Array(zarr.AsyncArray(metadata, array.store_path))
+    return lambda part: bool(array[part].tobytes() == refilled[part].tobytes())
+
+
+def zarr_gap(array: Any, key: Any) -> str:
+    is_stored = _finder_of_chunks(array)
+    is_stored_within = _finder_of_hidden_chunks(array) if _has_hidden_chunks(array) else lambda part: True
+    for index, part in chunks_meeting(as_slices(key), array.chunks):
+        if not (is_stored(index) and is_stored_within(part)):
+            return (
+                f"Its chunk {index} is absent, and would read as the fill value, {array.fill_value or 0}. zarr 3 by "
+                "itself leaves out the chunks that hold only that value."
+            )
+    return ""
 
 
 def may_lack_chunks(array: Any) -> bool:
     count = math.prod(-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True))
-    can_be_listed = count <= _MOST_CHUNKS_LISTED and not getattr(array, "shards", None)
-    return bool(array.ndim >= 3 and not (can_be_listed and array.nchunks_initialized == count))
-
-
-def has_lost_chunk(array: Any, box: Box) -> bool:
-    """A box may lie wholly in a background that is left out, which the volume around it shows."""
-
-    def is_data(fill: Any) -> bool:
-        return bool(np.isfinite(fill)) and not ("_ARRAY_DIMENSIONS" in array.attrs and array.fill_value != 0)
-
-    if all(map(_finder_of_chunks(array), dict(chunks_meeting(box, array.chunks)))):
-        return False
-    volume = [slice(0, n) if cut.stop - cut.start > 1 else cut for cut, n in zip(box, array.shape, strict=True)]
-    count = math.prod(-((cut.start - cut.stop) // side) for cut, side in zip(volume, array.chunks, strict=True))
-    return _is_unwritten(array, box, is_data) and (count > _MOST_CHUNKS_LISTED or _is_unwritten(array, volume, is_data))
-
-
-def has_any_lost_chunk(array: Any) -> bool:
-    """Of its volumes that have been begun and lack some chunks, it judges the one that lacks the fewest."""
-    if array.nchunks > _MOST_CHUNKS_LISTED:
-        return False
-    is_stored, whole = _finder_of_chunks(array), Reads(array, [...])
-    volumes = [(list(map(is_stored, dict(chunks_meeting(box, array.chunks)))), box) for box in whole.boxes()]
-    partial = {sum(stored): box for stored, box in volumes if any(stored) and not all(stored)}
-    return bool(partial) and has_lost_chunk(array, partial[max(partial)])
-
-
-def reads_unset_memory() -> bool:
-    return str(getattr(sys.modules.get("zarr"), "__version__", "")).startswith("2.")
+    can_be_listed = (
+        count <= _MOST_CHUNKS_LISTED and not getattr(array, "shards", None) and not _has_hidden_chunks(array)
+    )
+    return not (can_be_listed and array.nchunks_initialized == count)
 
 
 def require_no_unset_memory(array: Any) -> None:
@@ -216,7 +181,7 @@ def require_no_unset_memory(array: Any) -> None:
 
 def zarr_variable(array: Any) -> Variable:
     require_no_unset_memory(array)
-    return replace(_variable(array), is_unwritten=functools.partial(_is_unwritten, array))
+    return replace(_variable(array), find_gap=functools.partial(zarr_gap, array))
 
 
 def _encoding(array: Any) -> Encoding:

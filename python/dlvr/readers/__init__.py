@@ -16,7 +16,7 @@ from typing import Any
 from ..errors import BadVolume
 from ..metadata import Described, Sliceable, classic_netcdf, described
 from ..volume import Volume, require_order
-from .arrays import OTHER_FORMATS, is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr
+from .arrays import OTHER_FORMATS, is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr, read_zipped_zarr
 from .bov import read_bov
 from .fits_cubes import UNPACKERS, read_fits
 from .nrrd_grids import read_nrrd
@@ -33,6 +33,7 @@ _BY_FIRST_BYTES: dict[tuple[bytes, ...], _Reader] = {
     (b"\x93NUMPY",): read_npy,
     (b"SIMPLE  =", *UNPACKERS): read_fits,
     classic_netcdf.MAGIC: read_netcdf,
+    (b"PK\x03\x04",): read_zipped_zarr,
     (b"NRRD",): read_nrrd,
     (b"# vtk",): read_legacy_vtk,
 }

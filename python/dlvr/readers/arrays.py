@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import zipfile
 from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
 from typing import Any
@@ -11,7 +12,7 @@ import numpy as np
 from ..errors import BadVolume
 from ..metadata import classic_netcdf
 from ..metadata.described import Described, LazyArray
-from ..metadata.hdf5 import LinkedArray, require_no_mesh_blocks
+from ..metadata.hdf5 import ConstantRecord, LinkedArray, require_no_mesh_blocks
 from ..metadata.zarr_store import group_at
 from .raw_array import RawArray
 from .vtk_grids import read_hdf5_vtk
@@ -20,6 +21,8 @@ OTHER_FORMATS = (
     "If yt reads it, upload dlvr.from_yt(yt.load(FILE), FIELD) from Python. Any other library's array can be uploaded "
     "there too."
 )
+
+_ZARR_METADATA = "zarr.json", ".zarray", ".zgroup"
 
 # Blocks are read with margins, so most chunks are wanted several times. The cache is filled only as it is used.
 _CHUNK_CACHE = {"rdcc_nbytes": 1 << 30, "rdcc_nslots": 100_003, "rdcc_w0": 0}
@@ -30,7 +33,7 @@ def read_npy(path: Path) -> dict[str, Any]:
     if path.stat().st_size > array.offset + array.nbytes:
         raise BadVolume("more follows its array. Save each array to a file of its own.")
     stored = RawArray(path, array.offset, array.shape, array.dtype, not array.flags.c_contiguous)
-    return {"": Described(stored, is_unwritten=stored.is_unwritten)}
+    return {"": Described(stored, find_gap=stored.find_gap)}
 
 
 def is_hdf5(path: Path) -> bool:
@@ -48,12 +51,18 @@ def _broken_link(name: str) -> Described:
     return Described(LazyArray((1, 1, 1), np.dtype("f4"), fail))
 
 
+def _is_constant_record(group: Any) -> bool:
+    return "value" in group.attrs and "shape" in group.attrs and "openPMD" in group.file.attrs
+
+
 def _hdf5_array(file: Any, name: str) -> Any:
     import h5py
 
     found = file.get(name)
     if found is None and file.get(name, getlink=True) is not None:
         return _broken_link(name)
+    if isinstance(found, h5py.Group) and _is_constant_record(found):
+        return ConstantRecord(found)
     return found if isinstance(found, h5py.Dataset) and found.shape else None
 
 
@@ -61,7 +70,7 @@ def _with_its_links(file: Any, name: str, array: Any) -> Any:
     """h5py knows only the groups around an external link's target, and only those around a soft link itself."""
     import h5py
 
-    if isinstance(array, Described):
+    if isinstance(array, Described | ConstantRecord):
         return array
     places = list((path := PurePosixPath("/", name)).parents)
     if isinstance(link := file.get(name, getlink=True), h5py.SoftLink):
@@ -77,7 +86,7 @@ def _hdf5_names(group: Any, prefix: str, seen: set[Any]) -> Iterator[str]:
 
     for name in group:
         found = group.get(name)
-        if not isinstance(found, h5py.Group):
+        if not isinstance(found, h5py.Group) or _is_constant_record(found):
             yield prefix + name
         elif found.id not in seen:
             seen.add(found.id)
@@ -110,7 +119,7 @@ def read_hdf5(path: Path, wanted: str | None = None) -> dict[str, Any]:
     return arrays
 
 
-def read_zarr(path: Path) -> dict[str, Any]:
+def _zarr_arrays(store: Any, within: PurePosixPath, has_version_3: bool) -> dict[str, Any]:
     import zarr
 
     def walk(name: str, node: Any) -> Iterator[tuple[str, Any]]:
@@ -121,15 +130,31 @@ def read_zarr(path: Path) -> dict[str, Any]:
             for child in sorted(group.keys()):
                 yield from walk(f"{name}/{child}".lstrip("/"), group[child])
 
-    if (path / "zarr.json").exists() and zarr.__version__.startswith("2."):
+    if has_version_3 and zarr.__version__.startswith("2."):
         raise BadVolume(f"it is Zarr v3, which needs zarr 3 or later, not {zarr.__version__}")
-    if not any((path / name).exists() for name in ("zarr.json", ".zarray", ".zgroup")):
+    return dict(walk("", zarr.open(store, mode="r", path="/".join(within.parts))))
+
+
+def read_zarr(path: Path) -> dict[str, Any]:
+    if not any((path / name).exists() for name in _ZARR_METADATA):
         raise BadVolume(f"it is a folder, but not a Zarr store. Name the files in it. {OTHER_FORMATS}")
     # An array's coordinates are in the groups above it.
     root = path = path.resolve()
     while any((root.parent / name).exists() for name in ("zarr.json", ".zgroup")) and root != root.parent:
         root = root.parent
-    return dict(walk("", zarr.open(str(root), mode="r", path="/".join(path.relative_to(root).parts))))
+    return _zarr_arrays(str(root), PurePosixPath(path.relative_to(root)), (path / "zarr.json").exists())
+
+
+def read_zipped_zarr(path: Path) -> dict[str, Any]:
+    """The store may be the archive itself, or one folder in it."""
+    with zipfile.ZipFile(path) as archive:
+        files = [name for name in map(PurePosixPath, archive.namelist()) if name.name in _ZARR_METADATA]
+    top = min(files, key=lambda name: len(name.parts), default=None)
+    if top is None or not all(name.is_relative_to(top.parent) for name in files):
+        raise BadVolume("it is a zip archive, such as .npz, but not of one Zarr store. Unzip it, and name its files.")
+    from zarr.storage import ZipStore
+
+    return _zarr_arrays(ZipStore(str(path), mode="r"), top.parent, top.name == "zarr.json")
 
 
 def read_netcdf(path: Path) -> dict[str, Any]:

@@ -31,6 +31,7 @@ def join_parts(
     parts: Iterable[Any],
     array: str | None = None,
     *,
+    part_count: int | None = None,
     ranks: Sequence[int] | None = None,
     offsets: str | Sequence[Sequence[int]] | None = None,
     ghost_cells: int = 0,
@@ -41,9 +42,10 @@ def join_parts(
 
     Their own coordinates place them. If they have none, `ranks` counts them along x, y and z, as they are listed with x
     fastest. Or `offsets` gives each one's first cell (x, y, z): as a list, or by the name of an attribute.
+    `part_count` is the number of parts of each moment, which is needed unless those options or the files tell it.
     `ghost_cells` are cut off each side of each. `options` are those of Volume, and hold for the whole.
     """
-    layout = Layout(ranks, offsets, ghost_cells)
+    layout = Layout(ranks, offsets, ghost_cells, part_count)
     volumes = [volume for part in parts for volume in _volumes_in(part, array, first_axis_is_time, options)]
     return joined_moments(volumes, layout, options)
 
@@ -90,7 +92,7 @@ def open_files(paths: Sequence[Any], array: str | None = None, **options: Any) -
     """By a command's options, in which None stands for one that was not given."""
     options = {key: value for key, value in options.items() if value is not None}
     is_series, joins, names = (options.pop(key, None) for key in ("first_axis_is_time", "join", "spherical"))
-    layout = {key: options.pop(key) for key in ("ranks", "offsets", "ghost_cells") if key in options}
+    layout = {key: options.pop(key) for key in ("ranks", "offsets", "ghost_cells", "part_count") if key in options}
     if not names and options.keys() & {"side", "low", "high"}:
         raise BadVolume("--side, --min and --max are for --spherical")
     if names and (joins or layout or len(names) != 3):

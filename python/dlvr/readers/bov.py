@@ -92,7 +92,7 @@ def read_bov(path: Path) -> dict[str, Described]:
     header = _Header(path.read_text(encoding="utf-8-sig", errors="replace"))
     array = _array(header, path.parent / header["DATA_FILE"])
     found = Described(array, field=header.get("VARIABLE", ""), other_files=[str(array.path)], raw_offset=array.offset)
-    found.is_unwritten = array.is_unwritten
+    found.find_gap = array.find_gap
     found.time = header.numbers("TIME", [0.0])[0] if "TIME" in header else None
     origin, lengths = header.numbers("BRICK_ORIGIN", [0.0] * 3), header.numbers("BRICK_SIZE", [1.0] * 3)
     if min(lengths) <= 0:

@@ -41,17 +41,16 @@ def _require_sound_packing(path: Path, unpack: Any) -> None:
         raise BadVolume(f"it is damaged or incomplete ({error}). Copy it again.") from error
 
 
-def _require_sound_values(path: Path) -> None:
+def _units_with_wrong_checksums(path: Path) -> set[int]:
     """By the DATASUM that a unit may have. That of a unit in tiles is of its table."""
     from astropy.io import fits
 
+    def is_wrong(hdu: Any) -> bool:
+        is_cube = hdu.header.get("ZNAXIS", hdu.header.get("NAXIS", 0)) >= 3
+        return bool(is_cube and "DATASUM" in hdu.header and hdu.verify_datasum() == 0)
+
     with fits.open(path, do_not_scale_image_data=True, disable_image_compression=True) as hdus:
-        for number, hdu in enumerate(hdus):
-            is_cube = hdu.header.get("ZNAXIS", hdu.header.get("NAXIS", 0)) >= 3
-            if is_cube and "DATASUM" in hdu.header and hdu.verify_datasum() == 0:
-                raise BadVolume(
-                    f"unit {number} does not match its DATASUM. Copy it again, or remove DATASUM if it is out of date."
-                )
+        return {number for number, hdu in enumerate(hdus) if is_wrong(hdu)}
 
 
 def _without_blanks(values: Any, path: Path, number: int) -> Any:
@@ -217,16 +216,17 @@ def _find_time(found: Described, header: Any) -> None:
             found.axes[-n] = Axis("t") if is_outranked else _time_axis(header, n, found.shape[-n])
             if found.axes[-n].has_own_start:
                 found.date = str(header.get("DATE-OBS", ""))
+            elif found.axes[-n].times is not None:  # Its units have its date.
+                found.date = ""
+            # Releases up to 0.4.0 left out the offset, and a dataset does not say which release made it.
+            found.has_unrecorded_clock = found.axes[-n].times is not None and bool(header.get("TIMEOFFS"))
+    found.has_unrecorded_clock |= bool(found.date)
 
 
-def _keep_telling_groups(cubes: list[Described]) -> None:
-    """An extension's name tells its field where BTYPE does not. The number in CUBE2 or T=0.5 tells none."""
-    fields = [cube.field for cube in cubes]
-    for cube in cubes:
-        if cube.field and fields.count(cube.field) == 1:
-            cube.group = ""
-        else:
-            cube.group = re.sub(r"^(CUBE[_ ]?|(?:T|TIME) ?= ?)[-+]?[\d.]+(E[-+]?\d+)?", r"\g<1>0", cube.group)
+def _group_of(name: str, number: int, earlier: list[str]) -> str:
+    """Nothing says that two units of a file are of one field, so each has a name of its own."""
+    name = "PRIMARY" if name in ("", "COMPRESSED_IMAGE") else name
+    return f"extension{number}" if name in earlier or (earlier and name == "PRIMARY") else name
 
 
 def read_fits(path: Path) -> dict[str, Described]:
@@ -237,7 +237,7 @@ def read_fits(path: Path) -> dict[str, Described]:
     unpack = next((unpack for magic, unpack in UNPACKERS.items() if start.startswith(magic)), None)
     if unpack:
         _require_sound_packing(path, unpack)
-    cubes = {}
+    cubes: dict[int, tuple[str, Described]] = {}
     with warnings.catch_warnings():
         warnings.filterwarnings("error", "File may have been truncated")
         try:
@@ -245,7 +245,7 @@ def read_fits(path: Path) -> dict[str, Described]:
             hdus = list(fits.open(path, do_not_scale_image_data=True))
         except OSError as error:
             raise BadVolume(f"it is no whole FITS file ({error}). Unpack any other compressed format first.") from error
-        _require_sound_values(path)
+        wrong_checksums = _units_with_wrong_checksums(path)
         for number, hdu in enumerate(hdus):
             header = hdu.header.copy()
             if hdu.is_image and header["NAXIS"] >= 3:
@@ -255,13 +255,17 @@ def read_fits(path: Path) -> dict[str, Described]:
                 elif not unpack:
                     stored = RawArray(path, hdu.fileinfo()["datLoc"], stored.shape, stored.dtype)
                 found = _values(stored, header)
-                if isinstance(stored, RawArray) and "DATASUM" not in header:
-                    found.is_unwritten = stored.is_unwritten
+                found.has_wrong_checksum = number in wrong_checksums
+                if isinstance(stored, RawArray) and (found.has_wrong_checksum or "DATASUM" not in header):
+                    found.find_gap = stored.find_gap
                 _place(found, header)
                 found.field, found.units = header.get("BTYPE", ""), header.get("BUNIT", "")
-                found.group = "" if hdu.name in ("PRIMARY", "COMPRESSED_IMAGE") else hdu.name
+                found.group = _group_of(hdu.name, number, [cube.group for _, cube in cubes.values()])
                 _find_time(found, header)
                 cubes[number] = str(header.get("EXTNAME", number)), found
-    _keep_telling_groups([found for _, found in cubes.values()])
+    fields = [found.field for _, found in cubes.values()]
+    for _, found in cubes.values():
+        if found.field and fields.count(found.field) == 1:  # BTYPE tells it from the others.
+            found.group = ""
     names = [name for name, _ in cubes.values()]
     return {name if names.count(name) == 1 else str(number): found for number, (name, found) in cubes.items()}

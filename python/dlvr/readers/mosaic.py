@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -78,8 +78,9 @@ class _Mosaic:
         arrays = (piece.array for piece in self._pieces if isinstance(piece.array, FileArray))
         return any((kept := _kept.get(it)) is not None and kept.tobytes() != _all_of(it).tobytes() for it in arrays)
 
-    def is_unwritten(self, key: Any, is_data: Callable[[Any], bool]) -> bool:
-        return any(piece.is_unwritten(own, is_data) for piece, own, _ in self._meeting(key))
+    def find_gap(self, key: Any) -> str:
+        gaps = ((piece.name, piece.find_gap(own)) for piece, own, _ in self._meeting(key))
+        return next((f"That part is in {name}. {gap}" for name, gap in gaps if gap), "")
 
     def _meeting(self, key: Any) -> Iterator[tuple[Described, Any, Any]]:
         """Each piece that has some of self[key], with the key of that in the piece and in the result."""
@@ -119,7 +120,7 @@ def joined(pieces: Sequence[Described], lows: Table, zyx: Sequence[int] = (0, 1,
     highs = lows + np.array([piece.shape for piece in pieces]) - 2 * margin
     _require_no_gap(pieces, lows[:, list(zyx)], highs[:, list(zyx)])
     mosaic = _Mosaic(pieces, lows, highs, margin)
-    whole = replace(pieces[0], array=mosaic, is_unwritten=mosaic.is_unwritten, raw_offset=None, ghosts=None)
+    whole = replace(pieces[0], array=mosaic, find_gap=mosaic.find_gap, raw_offset=None, ghosts=None)
     cells = int((highs - lows).prod(axis=1).sum())
     whole.has_overlaps = cells > math.prod(mosaic.shape) or any(piece.has_overlaps for piece in pieces)
     return whole

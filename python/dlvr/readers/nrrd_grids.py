@@ -147,5 +147,5 @@ def read_nrrd(path: Path) -> dict[str, Described]:
     found.other_files = [str(values_path)]
     if header["encoding"].lower() == "raw":
         offset = values_path.stat().st_size - array.nbytes
-        found.is_unwritten = RawArray(values_path, offset, array.shape, array.dtype).is_unwritten
+        found.find_gap = RawArray(values_path, offset, array.shape, array.dtype).find_gap
     return {"": found}

@@ -2,28 +2,23 @@
 
 from __future__ import annotations
 
-import glob
 import math
-import os
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from ..errors import BadVolume
 from ..grid import Axis
-from ..metadata import Described
+from ..metadata.described import Described, no_gap
 from ..series import require_numbered_in_order
 from ..volume import Volume
 from .mosaic import GHOSTS, Table, joined
 
 _TOLERANCE = 0.05  # Of a cell. A small part's step is known less well than its place.
 _OF_THE_WHOLE = re.compile(r"dims|(global|domain|total)_?(dims|dimensions|shape|size|cells|grid)", re.IGNORECASE)
-_RANK = re.compile(r"(?<![a-z])(?:cpu|rank|proc|processor|id|h5(?=\.))[-_.=]?(\d+)", re.IGNORECASE)
-_PIECE = re.compile(r"(?<![a-z])(?:part|piece|tile|patch|block)[-_.=]?(\d+)", re.IGNORECASE)
 _HOW_TO_PLACE = (
     "Give --ranks NX,NY,NZ if they are listed with x fastest, or --offsets NAME for the attribute that has each one's "
     "first cell. In Python, those are ranks= and offsets=."
@@ -37,12 +32,24 @@ class Layout:
     ranks: Sequence[int] | None = None
     offsets: str | Sequence[Sequence[int]] | None = None
     ghost_cells: int = 0
+    part_count: int | None = None  # Of each moment.
 
     def __post_init__(self) -> None:
         if self.ranks is not None and (self.offsets is not None or len(self.ranks) != 3 or min(self.ranks) < 1):
             raise BadVolume("the ranks are three positive numbers, along x, y and z, and cannot go with offsets")
         if self.ghost_cells < 0:
             raise BadVolume("the number of ghost cells cannot be negative")
+        if self.part_count is not None and (
+            self.part_count < 1 or self.part_count != math.prod(self.ranks or [self.part_count])
+        ):
+            raise BadVolume("the number of parts must be positive, and the product of any ranks")
+
+    @property
+    def count(self) -> int | None:
+        """Of the parts of each moment, if the user has said it in any way."""
+        if self.ranks is not None:
+            return math.prod(self.ranks)
+        return self.part_count or (None if self.offsets is None or isinstance(self.offsets, str) else len(self.offsets))
 
 
 def _require_alike(parts: Sequence[Volume]) -> None:
@@ -124,61 +131,6 @@ def _stated_sides(parts: Sequence[Volume]) -> list[int]:
     return []
 
 
-def _files_of_all_ranks(paths: Sequence[str]) -> set[str]:
-    """Those that exist, and differ from one of these only in the rank's number. Other numbers may count moments."""
-    for word in _RANK, _PIECE:
-        numbers = {path: found[-1] for path in paths if (found := word.findall(path))}
-        if len(set(numbers.values())) == len(paths):
-            return set().union(*(_files_matching(word, it) for it in {_around(word, *it) for it in numbers.items()}))
-    return set()
-
-
-def _around(word: re.Pattern[str], path: str, number: str) -> tuple[str, ...]:
-    """The number may stand in its folder's name too."""
-    return tuple(word.sub(lambda it: it[0].removesuffix(number) + "\0" if it[1] == number else it[0], path).split("\0"))
-
-
-def _files_matching(word: re.Pattern[str], around_numbers: Sequence[str]) -> set[str]:
-    """Where its folder names the rank, a file may or may not: Athena has id0/a.vtk and id1/a-id1.vtk."""
-    folders, _, name = "\0".join(around_numbers).rpartition(os.sep)
-    if "\0" in folders:
-        rank = re.compile(f"[-_.]?{word.pattern}", word.flags)
-        name = rank.sub("", name.replace("\0", "0"))
-        files = (file for folder in _paths_matching(folders.split("\0")) for file in Path(folder).glob("*"))
-        return {str(file) for file in files if rank.sub("", file.name) == name}
-    return _paths_matching(around_numbers)
-
-
-def _paths_matching(around_numbers: Sequence[str]) -> set[str]:
-    pattern = re.compile(r"\d+".join(map(re.escape, around_numbers)))
-    return set(filter(pattern.fullmatch, glob.glob("[0-9]*".join(map(glob.escape, around_numbers)))))
-
-
-def _is_a_part_short(whole: Described, lows: Table) -> bool:
-    """Whether one more part, with or without a spare cell, would make it begin at zero, or centre it there."""
-    for axis, size, own in zip(whole.axes, whole.shape, lows.T, strict=True):
-        if len(faces := np.unique(own)) > 1 and axis.extent and axis.extent.step:
-            added = faces[1] - faces[0] + np.arange(2)
-            cells = axis.extent.start / axis.extent.step - added
-            if np.abs([cells, cells + 0.5, cells + (size + added) / 2]).min() <= _TOLERANCE:
-                return True
-    return False
-
-
-def _require_every_rank(parts: Sequence[Volume], whole: Described, lows: Table, all_paths: set[str]) -> None:
-    """An absent outer layer leaves no gap in space, but mostly one in the files' numbers, or its files lie beside."""
-    cure = "Give them all, or to load just these, --sparse or sparse=True."
-    ranks = sorted({int(found[-1]) for part in parts if (found := _RANK.findall(part.path))})
-    step = min(np.diff(ranks), default=1)  # It may be that only every fourth rank writes.
-    least = 0 if ranks[:1] == [step] and _is_a_part_short(whole, lows) else step  # Some count from 1.
-    if len(ranks) == len(parts) and (absent := {*range(ranks[0] % step or least, ranks[-1], step)}.difference(ranks)):
-        raise BadVolume(
-            f"the parts beside {parts[0].name} are numbered up to {ranks[-1]}, but lack {min(absent)}. {cure}"
-        )
-    if others := _files_of_all_ranks([os.path.abspath(part.path) for part in parts if part.path]) - all_paths:
-        raise BadVolume(f"{min(others)} is named like the parts beside {parts[0].name}, but is not among them. {cure}")
-
-
 def _require_first_cell(parts: Sequence[Volume], offsets: str, ghost_cells: int) -> None:
     """Cells may be counted from 1, and after the ghost cells."""
     least = np.min([part.source.triples[offsets] for part in parts], axis=0)
@@ -189,7 +141,7 @@ def _require_first_cell(parts: Sequence[Volume], offsets: str, ghost_cells: int)
         )
 
 
-def _joined(parts: Sequence[Volume], layout: Layout, all_paths: set[str]) -> Described:
+def _joined(parts: Sequence[Volume], layout: Layout) -> Described:
     _require_alike(parts)
     first, kept = parts[0].source, parts[0].kept_axes
     sizes = np.array([part.source.shape for part in parts])
@@ -218,25 +170,18 @@ def _joined(parts: Sequence[Volume], layout: Layout, all_paths: set[str]) -> Des
         whole.whole_shape = (first.whole_shape - 2 * ghosts).tolist()
     elif (sides := _stated_sides(parts)) and math.prod(sides) > math.prod(whole.shape[axis] for axis in kept):
         whole.whole_shape = [sides[2 - kept.index(n)] if n in kept else size for n, size in enumerate(whole.shape)]
-    is_told = first.whole_shape or math.prod(_stated_sides(parts) or [0]) >= math.prod(whole.shape[n] for n in kept)
-    if layout.ranks is None and not parts[0].sparse and not is_told:
-        _require_every_rank(parts, whole, lows, all_paths)
+    # A part that states only its own size says nothing of the others.
+    stated = math.prod(first.whole_shape or _stated_sides(parts) or [0])
+    cells = [math.prod(it.shape[axis] for axis in kept) for it in (first, whole)]
+    is_told = stated > cells[0] and stated >= cells[1]
+    is_in_memory = all(not part.path and part.source.find_gap is no_gap for part in parts)
+    if layout.count is None and not is_told and not is_in_memory:
+        raise BadVolume(
+            f"{parts[0].name} is one of {len(parts)} parts that do not say how large the whole is, so the first or "
+            "last ranks' files could be missing. Say how many the run writes for each moment with --part-count N, or "
+            "part_count=."
+        )
     return whole
-
-
-def _require_no_neighbours(volumes: Sequence[Volume]) -> None:
-    """A run that dies while it overwrites its parts leaves two moments that each fill only their share of the whole."""
-    for axis in range(3):
-        extents = ((it, it.source.axes[it.kept_axes[axis]].extent) for it in volumes)
-        spans = {(own.start, own.step, it.shape[axis]): it for it, own in extents if own and own.step and own.is_even}
-        starts = np.array([start for start, _, _ in spans])
-        for (start, step, size), volume in spans.items():
-            gaps = (starts - start) / step - size
-            if np.any((abs(gaps) <= _TOLERANCE) | ((abs(gaps + 1) <= _TOLERANCE) & (size > 2))):
-                raise BadVolume(
-                    f"the parts beside {volume.name} end where those of another time begin. Give every part of each "
-                    "moment, or if the grid moves so, --sparse or sparse=True."
-                )
 
 
 def joined_moments(parts: Sequence[Volume], layout: Layout, options: dict[str, Any]) -> list[Volume]:
@@ -251,17 +196,18 @@ def joined_moments(parts: Sequence[Volume], layout: Layout, options: dict[str, A
                 "Load each moment by itself with --append."
             )
         moments.setdefault((None if is_one_moment else part.time, part.at), []).append(part)
-    volumes, all_paths = [], {os.path.abspath(part.path) for part in parts}
+    volumes = []
     for moment in moments.values():
-        if layout.ranks is not None and len(moment) != math.prod(layout.ranks):
+        if layout.count not in (None, len(moment)):
             raise BadVolume(
-                f"there are {math.prod(layout.ranks)} ranks, but the moment of {moment[0].name} has {len(moment)} "
-                "parts. If several moments state no times, load each by itself with --append."
+                f"there are {layout.count} ranks, but the moment of {moment[0].name} has {len(moment)} parts. Give "
+                "every part of each moment. If several moments state no times, load each by itself with --append."
             )
         options = {**options, "at": moment[0].at}
-        whole = _joined(moment, layout, all_paths)
+        whole = _joined(moment, layout)
         dated = next((part for part in moment if part.time is not None), moment[0])
         whole.time, whole.time_units = dated.source.time_at(dated.at)
+        whole.doubt_of_time = dated.source.doubt_of_time
         volumes.append(Volume(whole, **options))
     if isinstance(name := layout.offsets, str):
         corners = {min(tuple(part.source.triples[name]) for part in moment): moment[0] for moment in moments.values()}
@@ -272,6 +218,4 @@ def joined_moments(parts: Sequence[Volume], layout: Layout, options: dict[str, A
             )
         if not parts[0].sparse and options.get("origin") is None:
             _require_first_cell(parts, name, layout.ghost_cells)
-    if volumes and not volumes[0].sparse:
-        _require_no_neighbours(volumes)
     return volumes

@@ -4,8 +4,7 @@ from __future__ import annotations
 
 import itertools
 import math
-from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +12,7 @@ import numpy as np
 import numpy.typing as npt
 
 from ..errors import BadVolume
-from ..metadata.unwritten import is_unwritten_at
+from ..metadata.holes import hole_in_array
 
 # Whole rows are read, in one call for each plane, unless the wanted part is less than this share of them.
 _LEAST_SHARE_OF_ROW = 0.25
@@ -38,10 +37,10 @@ class RawArray:
         kept = tuple(slice(None) if isinstance(cut, slice) else 0 for cut in key)
         return (values.T if self.is_fortran else values)[kept]
 
-    def is_unwritten(self, key: Any, is_data: Callable[[Any], bool]) -> bool:
-        if self.is_fortran:
-            return replace(self, shape=self.shape[::-1], is_fortran=False).is_unwritten(key[::-1], is_data)
-        return is_unwritten_at(self.path, self.offset, self, key, is_data)
+    def find_gap(self, key: Any) -> str:
+        order = -1 if self.is_fortran else 1
+        with self.path.open("rb") as file:
+            return hole_in_array(file.fileno(), self.offset, self.shape[::order], self.dtype.itemsize, key[::order])
 
     def _read(self, cuts: list[range], shape: tuple[int, ...]) -> npt.NDArray[Any]:
         wanted = cuts[-1]

@@ -37,7 +37,7 @@ class FileArray(ForkSafe):
     def described(self) -> Described:
         found = self._opened()
         ghosts = None if found.ghosts is None else LazyArray(self.shape, bool, self._ghosts)
-        return replace(found, array=self, is_unwritten=self._is_unwritten, ghosts=ghosts)
+        return replace(found, array=self, find_gap=self._find_gap, ghosts=ghosts)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return FileArray, (self._path, self._open_file)
@@ -50,8 +50,8 @@ class FileArray(ForkSafe):
     def _start_afresh(self) -> None:
         self._found: Described | None = None
 
-    def _is_unwritten(self, key: Any, is_data: Callable[[Any], bool]) -> bool:
-        return self._opened().is_unwritten(key, is_data)
+    def _find_gap(self, key: Any) -> str:
+        return self._opened().find_gap(key)
 
     def _ghosts(self, key: Any) -> Any:
         return self._opened().ghosts[key]

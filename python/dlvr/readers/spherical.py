@@ -171,7 +171,7 @@ def resampled(
         former_descents=(),
         array=LazyArray((*source.shape[:leading], *cubes.shape), source.array.dtype, read),
         axes=[*source.axes[:leading], *cubes.axes],
-        is_unwritten=lambda key, is_data: source.is_unwritten((*key[:leading], *whole), is_data),
+        find_gap=lambda key: source.find_gap((*key[:leading], *whole)),
         irregularity="",
         doubt_of_order="",
         unread=(),

@@ -7,9 +7,7 @@ import itertools
 import locale
 import re
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import replace
-from functools import partial
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -19,8 +17,6 @@ import numpy.typing as npt
 from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along
 from ..metadata.described import Described
-from ..metadata.unwritten import has_unwritten_hole, has_unwritten_zeros
-from ..units import is_of_time
 from .vtk_xml import require_plain_numbers
 
 TIME_NAMES = "TimeValue", "Time", "TIME"
@@ -28,42 +24,12 @@ _GHOSTS, _VALID_POINTS = "vtkGhostType", "vtkValidPointMask"
 _DUPLICATE, _HIDDEN_POINT, _HIDDEN_CELL = 1, 2, 32  # Bits of vtkGhostType.
 _COMPARED_BYTES = 1 << 16
 _NUMBER = re.compile(rb"[-+]?\d")
-# More digits after one other character show a date, a time of day or a decimal comma.
-_TIME_IN_TITLE = re.compile(
-    r"\b(?P<machine>(?:wall|(?:wall)?clock|cpu|gpu|user|system|local|utc|gmt|creation)(?:\s+|-))?"
-    r"time\s*=\s*(?P<number>[-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)(?P<more>\S?\d|\s*(?:utc|gmt)\b|z\b)?"
-    r"(?=\s*[\[(]?(?P<word>[a-z]+)\b(?!-|\s*[=:]))?",
-    re.IGNORECASE,
+# A title is free text. Only Athena's, in all its versions, is known to give the simulation's time.
+_ATHENAS_TITLE = re.compile(
+    r"(?:(?:# )?Athena\S* data|(?:CONSERVED|PRIMITIVE) vars|Really cool Athena data)"
+    r" at time= *([-+]?[\d.]+(?:[eE][-+]?\d+)?)"
 )
-# As in "2020-01-31 time=1405", or "date=20200131, time=14.05".
-_DATE_AND_CLOCK = re.compile(
-    r"(?:\d+([-/.])\d\d?\1\d+|date\s*[=:]\s*\d{6,8})[\s,;]*time\s*=\s*(?:[01]\d|2[0-3])\.?[0-5]\d(?:[0-5]\d)?$",
-    re.IGNORECASE,
-)
-_DAY_OR_HOUR = re.compile(
-    r"\d\d?(?:st|nd|rd|th)?(?: of)?[\s./-]*(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?"
-    r"|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?|[ap]\.?m(?!\d))(?![a-z]|\s*=)",
-    re.IGNORECASE,
-)
-_LIKE_A_CLOCK = re.compile(r"time\s*=\s*((?:[01]\d|2[0-3])[0-5]\d(?:[0-5]\d)?)(?![\w:]|\.\d)", re.IGNORECASE)
-_OF_WRITING = re.compile(r"\b(?:date|written|created|saved|generated|exported)\b|\d+([-/])\d\d?\1\d+", re.IGNORECASE)
-
-
-def _doubt_of_time(title: str, time: float | None) -> str:
-    """Where a title tells of a date or of the file's writing, "time=1405" may be five past two."""
-    if not (_OF_WRITING.search(title) and time in [float(it) for it in _LIKE_A_CLOCK.findall(title)]):
-        return ""
-    return f"its title, {title!r}, may give a time of day. Give its time with --times, or times=."
-
-
-def _time_in_title(title: str) -> tuple[float | None, str]:
-    """With any units. Athena puts it there. How long a run took, or when it ran, is not its field's time."""
-    for stated in _TIME_IN_TITLE.finditer(title):
-        is_clock = _DAY_OR_HOUR.match(title, stated.start("number")) or _DATE_AND_CLOCK.search(title[: stated.end()])
-        if not (stated["machine"] or stated["more"] or is_clock):
-            word = stated["word"] or ""
-            return float(stated["number"].lower().replace("d", "e")), word * (is_of_time(word) and not word.isupper())
-    return None, ""
+_TIME_IN_TITLE = re.compile(r"time\s*=\s*[-+.]?\d", re.IGNORECASE)
 
 
 def is_last_number_whole(text: bytes) -> bool:
@@ -100,14 +66,17 @@ def read_legacy_vtk(path: Path) -> dict[str, Described]:
     reader.ReadAllScalarsOn()
     reader.ReadAllVectorsOn()
     reader.ReadAllFieldsOn()
-    with path.open("rb") as file:
-        is_raw = [file.readline() for _ in range(3)][2].strip().upper() == b"BINARY"
     with _checked_text(path) as checked:
         grid = read_grid(reader, checked)
-    time, units = _time_in_title(title := reader.GetHeader() or "")
-    arrays = arrays_of(grid, time, path if is_raw else None)
-    facts: dict[str, Any] = {"time_units": units, "doubt_of_time": "" if units else _doubt_of_time(title, time)}
-    return {name: replace(array, **facts) if array.time == time else array for name, array in arrays.items()}
+    athenas = _ATHENAS_TITLE.match(title := (reader.GetHeader() or "").strip())
+    arrays = arrays_of(grid, float(athenas[1]) if athenas else None)
+    for array in arrays.values():
+        if array.time is None and _TIME_IN_TITLE.search(title):
+            array.doubt_of_time = (
+                f"its title, {title!r}, may give the simulation's time, or the time of day. Give its time with "
+                "--times, or times=."
+            )
+    return arrays
 
 
 def read_hdf5_vtk(path: Path) -> dict[str, Described]:
@@ -175,15 +144,7 @@ def _blanked(data: Any, shape: list[int], hidden_bit: int) -> npt.NDArray[np.boo
     return blanked
 
 
-def _is_unwritten(path: Path, values: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
-    """VTK does not say where an array lies, so a hole anywhere in the file counts against one that has zeros."""
-    words = path.stat().st_size // values.itemsize
-    with path.open("rb") as file:
-        has_hole = has_unwritten_hole(file.fileno(), 0, [words], values.itemsize, [slice(0, words)])
-    return (has_hole and not values.all()) or has_unwritten_zeros(values, key, is_data)
-
-
-def arrays_of(grid: Any, time: float | None = None, raw_file: Path | None = None) -> dict[str, Described]:
+def arrays_of(grid: Any, time: float | None = None) -> dict[str, Described]:
     """Each component of a vector is an array of its own, such as `velocity/0`."""
     time = time_of(grid, time)
     sizes = list(reversed(grid.GetDimensions()))
@@ -212,6 +173,4 @@ def arrays_of(grid: Any, time: float | None = None, raw_file: Path | None = None
                 )
                 own.group = f"component{component}" * (values.shape[-1] > 1)  # Its number counts no timesteps.
                 own.ghosts = ghosts if ghosts.any() else None
-                if raw_file and own.ghosts is None:
-                    own.is_unwritten = partial(_is_unwritten, raw_file, values[..., component])
     return found

@@ -49,11 +49,10 @@ def _pieces(files: list[tuple[Path, Element]], whole: Any) -> Iterator[tuple[Any
     """Each one's extent and arrays. Of a listed file, only the listed extent counts."""
     listed = [_common(_extent(entry), whole) for entry in files[0][1].findall(".//Piece[@Source]")]
     for (path, root), wanted in zip(files[1:] or files, listed or [whole], strict=True):
-        is_raw = not root.get("compressor") and root.find(".//DataArray[@format='appended']") is not None
         for lone, piece in lone_pieces(path, root):
             extent = _common(_common(_extent(piece), _extent(_grid_element(root), "WholeExtent")), wanted)
             if np.all(extent[1] - extent[0] >= (whole[1] > whole[0])):
-                arrays = arrays_of(_read(lone, root, extent), raw_file=path if is_raw else None)
+                arrays = arrays_of(_read(lone, root, extent))
                 yield extent, {name: replace(array, path=str(path)) for name, array in arrays.items()}
 
 

@@ -40,6 +40,7 @@ void require_same_fields(const Json& has, const Json& wanted) {
     differences += fmt::format("{}{}: the dataset has {}, not {}", differences.empty() ? "" : "; ", key, dump(value),
                                dump(wanted.at(key)));
     if (key.ends_with("units") && value == Json("")) differences += " (state \"\" if all its files had these)";
+    if (key == "time_units") differences += " (give the times on the dataset's clock, with --times or times=)";
     if (key == "timesteps" && value < wanted.at(key)) differences += " (append to add more)";
   }
   if (!differences.empty()) clash(differences);
@@ -169,7 +170,7 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
 std::pair<std::string, std::string> split_path(const std::string& path) {
   const size_t name = path.rfind('/') + 1;
   static const std::regex no_word(
-      R"((time_?level|(?:component|dust|fluid|level|material|phase|species|type)[_/]?\d+)|\de[-+]\d|[^/a-z])",
+      R"((time_?level|(?:component|dust|extension|fluid|level|material|phase|species|type)[_/]?\d+)|\de[-+]\d|[^/a-z])",
       std::regex::icase);
   return {std::regex_replace(path.substr(0, name), no_word, "$1"), path.substr(name)};
 }
@@ -182,12 +183,16 @@ void require_same_quantity(const Dataset& dataset, const Conversion& wanted) {
   const bool is_same_group = group.empty() || wanted_group.empty() || group == wanted_group;
   const bool is_same_name = wanted_name == dataset.field || field_match_of(name, wanted_name) != FieldMatch::other;
   // An array with no name of its own is known by its group, as in an extension of FITS.
-  const bool is_same_unnamed = !has.ends_with('/') || field_match_of(has, wanted.field) != FieldMatch::other;
-  if (wanted_name.empty() ? is_same_unnamed : is_same_group && is_same_name) return;
+  const bool is_unnamed = has.ends_with('/');
+  const bool is_same_unnamed = is_unnamed ? field_match_of(has, wanted.field) != FieldMatch::other : !is_recorded;
+  const bool is_same_named = is_unnamed ? wanted_name == dataset.field : is_same_group && is_same_name;
+  if (wanted_name.empty() ? is_same_unnamed : is_same_named) return;
   // Releases up to 0.4.0 recorded component0/velocity/0 as velocity/0.
   if (wanted.field == fmt::format("component{}/{}", name, has)) return;
-  clash(fmt::format("field: the dataset holds '{}', not '{}'. If they are the same, state the dataset's field.", has,
-                    wanted.field));
+  clash(
+      fmt::format("field: the dataset holds '{}', not '{}'. If they are the same, state the dataset's field, with "
+                  "--field or field=.",
+                  has, wanted.field));
 }
 
 // The one rule for what may join a dataset, whether it is appended or fills a timestep that is there.

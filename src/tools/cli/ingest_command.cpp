@@ -34,7 +34,8 @@ void add_read_options(CLI::App& command, IngestOptions& options) {
   ReadOptions& read = options.read;
   command.add_option("--array", read.array, "Which of the file's arrays to load");
   command.add_flag("--first-axis-is-time", read.first_axis_is_time, "The array is (t, z, y, x)");
-  command.add_flag("--sparse", read.is_sparse, "Parts that seem never to have been written are a true background");
+  command.add_flag("--sparse", read.is_sparse, "Absent chunks and holes in the file are meant, and no damage");
+  command.add_flag("--ignore-checksum", read.ignores_checksum, "Load FITS whose DATASUM is out of date");
   auto* shape = add_triple(command, "--shape", options.shape, "Raw: the number of voxels along x, y and z");
   auto* type =
       command.add_option("--type", options.type, "Raw: float32, float64, int16, uint8...; '>f4' is big-endian");
@@ -61,6 +62,7 @@ void add_assembly_options(CLI::App& command, Json& assembly) {
           "Files of one time are parts of one volume, placed by their coordinates")
       ->excludes("--shape");
   using Corner = std::array<double, 3>;
+  add(int(), "--part-count", "part_count", "Join so many parts for each moment");
   add(Index3(), "--ranks", "ranks", "Join so many parts along each axis, as listed with x fastest")->type_name("X,Y,Z");
   add(std::string(), "--offsets", "offsets", "Join by this attribute, which has each part's first cell: x, y, z");
   add(int(), "--ghost-cells", "ghost_cells", "Join after cutting so many cells off each side of each part");
@@ -79,6 +81,7 @@ void ingest(IngestOptions& options) {
     options.read.raw_type = *parse_number_type(options.type);
   }
   options.read.earlier_times = [&options] { return options.upload.earlier_times(); };
+  options.read.needs_times = options.upload.needs_times(options.files.size());
   const Series series = open_series(options.files, options.read, options.upload.threads(), options.upload.stated());
   options.upload.upload(series.found, series.found.timesteps, series.open, series.known, series.axes);
 }

@@ -7,6 +7,7 @@
 #include "common/protocol/dataset_json.h"
 #include "tools/ingest/progress_line.h"
 #include "tools/ingest/uploader.h"
+#include "tools/source/tally.h"
 
 namespace dlvr {
 namespace {
@@ -115,6 +116,10 @@ std::vector<double> UploadOptions::earlier_times() const {
   return append_ ? GatewayCalls(access_.access(), {.name = name_}, 0).times() : std::vector<double>();
 }
 
+bool UploadOptions::needs_times(size_t files) const {
+  return append_ ? !first_timestep_ : beside_.empty() && first_timestep() == 0 && timesteps_.value_or(files) <= files;
+}
+
 Dataset UploadOptions::describe(Dataset found, size_t count) const {
   Geometry& geometry = found.geometry;
   found.name = name_;
@@ -196,15 +201,27 @@ void UploadOptions::upload(const Dataset& found, size_t count,
   Json description = description_for(gateway.dataset(), known);
   if (!description.contains("times") && !found.times.empty())
     description.update(own_times(found, gateway.dataset().timesteps));
-  if (!append_) gateway.create_dataset(description);
-  const uint32_t first =
-      append_ ? gateway.append(appendix_for(gateway.dataset(), known), description) : first_timestep();
+  const Json appendix = append_ ? appendix_for(gateway.dataset(), known) : Json();
+  if (append_) {
+    gateway.find_or_create_dataset(appendix, description);
+  } else {
+    gateway.create_dataset(description);
+  }
 
   ProgressLine line(gateway.dataset().geometry);
-  if (!axes.empty()) line.say(understood(gateway.dataset(), known, axes, first, first + count - 1));
+  std::map<uint32_t, std::shared_ptr<VoxelTally>> tallies;
+  const auto opener_from = [&](uint32_t first) -> Uploader::Open {
+    return [&, first](uint32_t timestep) {
+      if (axes.empty()) return open(timestep - first);
+      if (!tallies[timestep]) tallies[timestep] = std::make_shared<VoxelTally>(gateway.dataset().geometry);
+      return tallied(open(timestep - first), tallies[timestep]);
+    };
+  };
   size_t saved = 0, saved_earlier = 0;
   const auto finish = [&](const UploadProgress& done) {
     line.finish(done);
+    if (const auto tally = tallies.extract(done.timestep))
+      line.say(fmt::format("timestep {}: {}", done.timestep, tally.mapped()->shares()));
     saved += done.saved;
     saved_earlier += done.found;
   };
@@ -212,7 +229,10 @@ void UploadOptions::upload(const Dataset& found, size_t count,
                     {.on_progress = [&](const UploadProgress& progress) { line.show(progress); },
                      .on_finished = finish,
                      .on_warning = [&](const std::string& warning) { line.say(warning); }});
-  uploader.upload(first, first + count, [&](uint32_t timestep) { return open(timestep - first); });
+  const auto compare = [&](uint32_t first, uint32_t end) { uploader.compare(first, end, opener_from(first)); };
+  const uint32_t first = append_ ? gateway.append(appendix, compare) : first_timestep();
+  if (!axes.empty()) line.say(understood(gateway.dataset(), known, axes, first, first + count - 1));
+  uploader.upload(first, first + count, opener_from(first));
   const CoarseCopies coarse =
       wait_for_coarse_copies(gateway, first, first + count, Clock::now() + from_seconds(wait_s_),
                              [&](const CoarseCopies& copies) { line.show(copies); });

@@ -40,10 +40,14 @@ class UploadOptions {
   // Those of the dataset that is appended to, if there is one.
   std::vector<double> earlier_times() const;
 
+  // Timesteps that are loaded by their numbers, or beside another dataset, do not.
+  bool needs_times(size_t files) const;
+
   // Creates the dataset, and saves `count` timesteps. `open` gives them, counted
   // from 0. `found` is what the source says of itself, which options override.
   // With --append, the dataset must agree with the options, and with those keys of `found` that are `known`.
-  // A source that says how it takes its `axes` has all that was understood of it shown first.
+  // A source that says how it takes its `axes` has all that was understood of it shown first, and each timestep's
+  // shares of zeros and of no data.
   void upload(const Dataset& found, size_t count, const std::function<std::unique_ptr<VolumeSource>(size_t)>& open,
               const std::vector<std::string>& known = {}, const std::string& axes = "") const;
 

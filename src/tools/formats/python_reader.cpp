@@ -123,7 +123,7 @@ std::unique_ptr<StoredArray> open_as_described(const Index3& shape, const Json& 
 
 Series open_series_in_python(const std::vector<std::filesystem::path>& paths, const ReadOptions& options,
                              const Json& stated) {
-  Json given{{"sparse", options.is_sparse}}, fills = Json::array();
+  Json given{{"sparse", options.is_sparse}, {"ignore_checksum", options.ignores_checksum}}, fills = Json::array();
   given.update(options.assembly);
   if (!options.array.empty()) given["array"] = options.array;
   if (!options.axes.empty()) given["axes"] = options.axes;
@@ -134,8 +134,11 @@ Series open_series_in_python(const std::vector<std::filesystem::path>& paths, co
   for (const double fill : options.fill_values) fills.push_back(fmt::format("{}", fill));  // JSON has no NaN.
 
   const auto reader = std::make_shared<PythonReader>(paths);
-  Json answer = reader->ask(
-      {{"options", given}, {"fills", fills}, {"first_axis_is_time", options.first_axis_is_time}, {"stated", stated}});
+  Json answer = reader->ask({{"options", given},
+                             {"fills", fills},
+                             {"first_axis_is_time", options.first_axis_is_time},
+                             {"stated", stated},
+                             {"needs_times", options.needs_times}});
   if (answer.contains("question")) answer = reader->ask(options.earlier_times());
   const Json& found = answer.at("dataset");
   Series series{.found = dataset_from_json(found.at("name"), found), .axes = answer.at("axes")};

@@ -88,10 +88,12 @@ std::unique_ptr<StoredArray> open_volume_file(const std::filesystem::path& path,
 
 bool check_values(const StoredArray& array, const std::filesystem::path& path, const ReadOptions& options,
                   unsigned threads) {
-  if (!options.is_sparse && array.looks_unfinished()) {
-    throw bad_file(path,
-                   "it is incomplete: all or part of its array was never written, or not copied. If what it holds "
-                   "there is a true background, give --sparse.");
+  if (!options.is_sparse && array.has_hole()) {
+    throw bad_file(
+        path,
+        "it is incomplete: part of its array was never written, or not copied. Its file has a hole there. A "
+        "sparse copy, or a file system that compresses, also makes holes of true zeros. If it is meant to be "
+        "so, give --sparse.");
   }
   const Encoding& encoding = array.encoding();
   const FiniteRange range = measure(array, encoding.is_exact_in_float32(), threads);

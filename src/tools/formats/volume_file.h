@@ -16,8 +16,10 @@ namespace dlvr {
 struct ReadOptions {
   std::string array;                // Which one. May be empty if only one is a volume.
   bool first_axis_is_time = false;  // The array has the shape (timesteps, nz, ny, nx).
-  bool is_sparse = false;           // What was never written is meant to hold the fill value.
-  Json assembly = Json::object();   // How to join or resample the files, by the keywords of Python's open_files.
+  bool is_sparse = false;           // Absent chunks and holes are meant.
+  bool ignores_checksum = false;
+  bool needs_times = true;         // Otherwise one that is in doubt is left out, and not refused.
+  Json assembly = Json::object();  // How to join or resample the files, by the keywords of Python's open_files.
   // Those of the dataset that the files are appended to. It is called only if a time is in doubt.
   std::function<std::vector<double>()> earlier_times = [] { return std::vector<double>(); };
 
@@ -41,7 +43,7 @@ bool needs_python(const std::filesystem::path& path, const ReadOptions& options)
 // Opens one of those. Throws a bad_input Fault that names the file, the cause and the cure.
 std::unique_ptr<StoredArray> open_volume_file(const std::filesystem::path& path, const ReadOptions& options);
 
-// Throws that Fault too if the array looks unfinished, or if float32 would lose it. Reads all of it, unless its type
+// Throws that Fault too if the array has a hole, or if float32 would lose it. Reads all of it, unless its type
 // rules that out. Returns whether it has any data.
 bool check_values(const StoredArray& array, const std::filesystem::path& path, const ReadOptions& options,
                   unsigned threads);

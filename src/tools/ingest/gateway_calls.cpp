@@ -1,5 +1,7 @@
 #include "tools/ingest/gateway_calls.h"
 
+#include <algorithm>
+#include <cmath>
 #include <thread>
 
 #include "common/base/fault.h"
@@ -13,6 +15,15 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPatience = 10s, kPause = 500ms;
 constexpr const char* kProtobuf = "application/octet-stream";
+
+// How many of an append's first timesteps the dataset has. Like the gateway, it allows a time to be one bit off.
+size_t count_repeated(const Json& request, const Dataset& dataset) {
+  if (!request.contains("times"))
+    return dataset.timesteps - std::min(request.value("first_timestep", 0U), dataset.timesteps);
+  const double first = request["times"].front();
+  const auto is_first = [first](double time) { return std::nextafter(time, first) == first; };
+  return dataset.times.end() - std::ranges::find_if(dataset.times, is_first);
+}
 
 }  // namespace
 
@@ -49,10 +60,11 @@ void GatewayCalls::create_dataset(const Json& description) {
   dataset_ = dataset_from_json(dataset_.name, created);
 }
 
-uint32_t GatewayCalls::append(const Json& request, const Json& description) {
+void GatewayCalls::find_or_create_dataset(const Json& request, const Json& description) {
   const auto look_up = [&] {
     const Json found = parse_json(call_patiently({"GET", dataset_path()}), "the dataset's description");
     id_ = dataset_id_from_json(JsonField(found)["id"]);
+    dataset_ = dataset_from_json(dataset_.name, found);
   };
   try {
     look_up();
@@ -66,6 +78,27 @@ uint32_t GatewayCalls::append(const Json& request, const Json& description) {
       look_up();  // Another loader came first.
     }
   }
+}
+
+uint32_t GatewayCalls::append(const Json& request, const std::function<void(uint32_t, uint32_t)>& compare) {
+  const bool has_times = request.contains("times");
+  const size_t count = count_repeated(request, dataset_);
+  if (count > 0 && count < (has_times ? request["times"].size() : request.value("count", size_t{1}))) {
+    // This asks whether the rest of the request fits. Fill values would go on record.
+    Json repeated = request;
+    if (repeated.contains("conversion")) repeated["conversion"].erase("fills");
+    if (has_times) {
+      repeated["times"].get_ref<Json::array_t&>().resize(count);
+    } else {
+      repeated["count"] = count;
+    }
+    const uint32_t first = make_room(repeated);
+    compare(first, first + count);
+  }
+  return make_room(request);
+}
+
+uint32_t GatewayCalls::make_room(const Json& request) {
   // A stalled gateway may carry the call out when another dataset has the name.
   const std::string body = dump(request), path = dataset_path() + "/timesteps?dataset_id=" + id_text(id_);
   Json grown = parse_json(call_patiently({"POST", path, body}), "the dataset's description");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 #include <span>
 
@@ -20,9 +21,13 @@ class GatewayCalls {
 
   // The other calls then fail if that very dataset is deleted, even if another takes its name.
   void create_dataset(const Json& description);
-  // In its place: makes room for timesteps at the dataset's end, creates it only if there is none, and takes on its
-  // description. `request` is the body of that call. Gives the number of the first of them.
-  uint32_t append(const Json& request, const Json& description);
+  // In its place, for an append with this `request`: creates the dataset only if there is none, and takes on its
+  // description.
+  void find_or_create_dataset(const Json& request, const Json& description);
+
+  // Makes room for timesteps at the dataset's end, and gives the number of the first of them. A dataset never shrinks,
+  // so if they begin with some that it has, `compare` gets those first, and may throw.
+  uint32_t append(const Json& request, const std::function<void(uint32_t first, uint32_t end)>& compare);
 
   // Holders in `avoid` are used again only if there are too few others.
   wire::IngestPlan plan(uint32_t timestep, std::span<const BlockId> blocks, const std::set<HolderId>& avoid = {});
@@ -42,6 +47,7 @@ class GatewayCalls {
  private:
   std::string dataset_path() const { return "/v1/datasets/" + percent_encode(dataset_.name); }
   std::string call_patiently(const HttpCall& call);
+  uint32_t make_room(const Json& request);
   wire::IngestPlan ask_for_plan(uint32_t timestep, std::span<const BlockId> blocks, wire::IngestPlanRequest request);
 
   Access access_;

@@ -51,18 +51,26 @@ class HeldBox final : public VolumeSource {
 
 }  // namespace
 
-void Uploader::upload(uint32_t first, uint32_t end, const Open& open) {
-  const int cube_edge = std::max<int>(1, static_cast<int>(gateway_.terms(first).cluster_edge()));
+void Uploader::find_share(uint32_t timestep) {
+  const int cube_edge = std::max<int>(1, static_cast<int>(gateway_.terms(timestep).cluster_edge()));
   blocks_ = blocks_of_share(geometry(), cube_edge, share_);
   // A writer shows the others which array it has by the blocks that it saves before its last.
   if (blocks_.size() == 1 && blocks_[0] != 0) blocks_.insert(blocks_.begin(), 0);
-  comparer_.emplace(gateway_, share_, blocks_, limits_, [this](uint32_t timestep, size_t alike) {
-    observer_.on_progress({.timestep = timestep, .total = blocks_.size(), .found = alike});
+  comparer_.emplace(gateway_, share_, blocks_, limits_, [this](uint32_t number, size_t alike) {
+    observer_.on_progress({.timestep = number, .total = blocks_.size(), .found = alike});
   });
+}
+
+void Uploader::compare(uint32_t first, uint32_t end, const Open& open) {
+  if (!comparer_) find_share(first);
   for (uint32_t number = first; number < end; ++number) {
     std::unique_ptr<VolumeSource> source;
     comparer_->compare_saved(number, [&]() -> const VolumeSource& { return *(source = open(number)); });
   }
+}
+
+void Uploader::upload(uint32_t first, uint32_t end, const Open& open) {
+  compare(first, end, open);
   for (uint32_t next = first; next < end || !open_.empty();) {
     if (!open_.empty() && open_.front().unsaved.empty()) {
       observer_.on_finished(open_.front().progress);

@@ -38,6 +38,9 @@ class Uploader {
         observer_(std::move(observer)),
         sender_(geometry(), limits) {}
 
+  // Throws a conflict if a saved block of timesteps `first` up to `end` differs from its source.
+  void compare(uint32_t first, uint32_t end, const Open& open);
+
   // Loads timesteps `first` up to `end`. Returns only when every block of the share is saved, and otherwise throws a
   // Fault. The saved blocks of all these timesteps are compared with their sources before anything is sent. Those of
   // them that have lost a copy are sent again.
@@ -62,6 +65,7 @@ class Uploader {
   };
 
   const Geometry& geometry() const { return gateway_.dataset().geometry; }
+  void find_share(uint32_t timestep);
   void open_timestep(uint32_t number, const Open& open);
   void begin_round(Timestep& timestep);
   void compare_saved(Timestep& timestep, const wire::IngestPlan& plan);

@@ -114,12 +114,6 @@ void decode(const Encoding& encoding, std::span<const std::byte> stored, std::sp
   for_each_value(encoding, stored, [&](size_t index, double value) { values[index] = static_cast<float>(value); });
 }
 
-std::vector<double> stored_numbers(const NumberType& type, std::span<const std::byte> stored) {
-  std::vector<double> numbers(stored.size() / type.bytes);
-  for_each_value({.type = type}, stored, [&](size_t index, double number) { numbers[index] = number; });
-  return numbers;
-}
-
 FiniteRange& FiniteRange::operator+=(const FiniteRange& other) {
   low = std::min(low, other.low);
   high = std::max(high, other.high);

@@ -35,9 +35,6 @@ struct Encoding {
 
 void decode(const Encoding& encoding, std::span<const std::byte> stored, std::span<float> values);
 
-// The numbers themselves, whatever they mean.
-std::vector<double> stored_numbers(const NumberType& type, std::span<const std::byte> stored);
-
 // A field's finite values, before they are rounded to float32.
 struct FiniteRange {
   double low = std::numeric_limits<double>::infinity(), high = -std::numeric_limits<double>::infinity();

@@ -8,8 +8,6 @@
 #include <cstring>
 
 #include "common/base/check.h"
-#include "tools/source/absent_writers.h"
-#include "tools/source/unwritten.h"
 
 namespace dlvr {
 namespace {
@@ -145,12 +143,10 @@ FiniteRange StoredArray::measure(const IndexBox& box) const {
   return dlvr::measure(encoding(), stored_bytes_of(in_file_order(box)));
 }
 
-bool StoredArray::looks_unfinished() const {
-  const uint64_t end = header_bytes_ + static_cast<uint64_t>(layout_.bytes());
-  if (has_unwritten_hole(fileno(file_.get()), header_bytes_, end, encoding().type.bytes)) return true;
-  const auto read = [this](const IndexBox& part) { return stored_numbers(encoding().type, stored_bytes_of(part)); };
-  const Index3 sides = in_file_order({{}, shape()}).high;
-  return std::ranges::count(encoding().fill_values, 0) == 0 && (breaks_off(sides, read) || lacks_shares(sides, read));
+bool StoredArray::has_hole() const {
+  const auto start = static_cast<off_t>(header_bytes_);
+  const off_t hole = ::lseek(fileno(file_.get()), start, SEEK_HOLE);
+  return hole >= 0 && hole < start + static_cast<off_t>(layout_.bytes());
 }
 
 }  // namespace dlvr

@@ -40,7 +40,7 @@ class StoredArray final : public VolumeSource {
   Index3 shape() const override { return layout_.shape; }
   void read(const IndexBox& box, std::span<float> values) const override;
   FiniteRange measure(const IndexBox& box) const;
-  bool looks_unfinished() const;
+  bool has_hole() const;  // A writer that sizes its file first leaves one where it has not been yet.
 
   // These change how the array is understood, so they come before any reading.
   void take_axes_as(std::string_view order);                 // What was taken for "zyx" is in truth this.
