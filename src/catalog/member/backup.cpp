@@ -6,6 +6,7 @@
 
 #include "catalog/member/backup_checks.h"
 #include "catalog/member/disk.h"
+#include "catalog/member/environment.h"
 #include "catalog/member/etcd.h"
 #include "catalog/member/snapshot_check.h"
 #include "common/base/fault.h"
@@ -39,14 +40,8 @@ class Draft {
   fs::path folder_;
 };
 
-// etcdctl refuses to run if a variable and a flag both set something.
 void run_etcdctl(const CommandLine& arguments, const std::function<bool()>& is_stuck = {}) {
-  std::vector<std::string> names;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view text = *entry;
-    if (text.starts_with("ETCDCTL_")) names.emplace_back(text.substr(0, text.find('=')));
-  }
-  for (const std::string& name : names) unsetenv(name.c_str());
+  prepare_environment_for_etcd();
   CommandLine command = {"etcdctl"};
   command.insert(command.end(), arguments.begin(), arguments.end());
   output_of(command, is_stuck);
@@ -164,6 +159,7 @@ void restore_catalog_member(const NodeConfig& config, const fs::path& file) {
   fs::copy_file(file, snapshot_in(draft.folder()));
   require_restorable(snapshot_in(draft.folder()), draft);
   give_to_owner_of(config.data_dir, draft.folder());
+  sync_folder(draft.folder());
   fs::rename(draft.folder(), etcd_dir(config));
   sync_folder(etcd_dir(config));
 }

@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <cstdlib>
 #include <thread>
 
 #include "catalog/member/backup.h"
 #include "catalog/member/cold_start.h"
 #include "catalog/member/disk.h"
+#include "catalog/member/environment.h"
 #include "catalog/member/etcd.h"
 #include "catalog/member/rejoin.h"
 #include "catalog/member/survey.h"
@@ -140,8 +140,8 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
 
 void run_catalog_member(const NodeConfig& config, CommandLine post_start) {
   become_node(config);
+  for (const std::string& name : prepare_environment_for_etcd()) spdlog::info("{} is not passed on to etcd", name);
   require_known_etcd();
-  setenv("GOMAXPROCS", "4", 0);  // More threads only add wake-ups at the catalog's rate of writes.
   const Start start = make_disk_fit_to_vote(config);
   note_certificate(config);
   std::optional<Child> post_start_process;  // It lasts through the exec, and no longer than etcd.
