@@ -38,8 +38,8 @@ Style style_of(const TimestepFacts& facts, const View& view) {
 
 }  // namespace
 
-RankedView::RankedView(const TimestepFacts& facts, const View& view)
-    : RankedView(facts.geometry, view.camera, facts.ranker.rank(view), style_of(facts, view),
+RankedView::RankedView(const TimestepFacts& facts, const View& view, const std::stop_token& stop)
+    : RankedView(facts.geometry, view.camera, facts.ranker.rank(view, stop), style_of(facts, view),
                  std::span(view.transfer.points).size_bytes(), view.pixels()) {}
 
 RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style, size_t style_bytes,

@@ -64,8 +64,8 @@ class RankedView {
 
   RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style = 0, size_t style_bytes = 0,
              Size pixels = {});
-  // Ranks the view.
-  RankedView(const TimestepFacts& facts, const View& view);
+  // Ranks the view, as Ranker::rank does.
+  RankedView(const TimestepFacts& facts, const View& view, const std::stop_token& stop = {});
 
   Style style() const { return style_; }
   // Of its transfer function, which each holder is sent once.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <tuple>
 
+#include "image/score/stopping.h"
 #include "image/score/surface_looks.h"
 
 namespace dlvr {
@@ -48,7 +49,8 @@ Patchiness find_patchiness(const Summary& summary, const BandOptics& optics) {
 
 }  // namespace
 
-Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const View& view)
+Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const View& view,
+             const std::stop_token& stop)
     : sensitivities(view.transfer), transfer_(view.transfer), surfaces_(view.surfaces) {
   const Palette palette(transfer_, block_length(geometry));
   int32_t count = 0;
@@ -61,6 +63,7 @@ Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const
   const ErrorModel model(geometry.block);
   for (size_t block = 0; block < summaries.size(); ++block) {
     if (index_of_block[block] == kClear) continue;
+    throw_if_stopped(stop);
     if (surfaces_) {
       std::tie(clouds.emplace_back(), shown.emplace_back()) =
           look_of_surfaces(summaries[block], *surfaces_, geometry.block);

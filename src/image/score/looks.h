@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <stop_token>
 
 #include "image/rounding/sensitivity.h"
 #include "image/score/errors.h"
@@ -35,7 +36,7 @@ struct Look {
 
 // The looks of the blocks that can add anything at level 0.
 struct Looks {
-  Looks(const Geometry& geometry, std::span<const Summary> summaries, const View& view);
+  Looks(const Geometry& geometry, std::span<const Summary> summaries, const View& view, const std::stop_token& stop);
 
   bool are_of(const View& view) const { return transfer_ == view.transfer && surfaces_ == view.surfaces; }
 

@@ -14,6 +14,7 @@
 #include "common/volume/far_places.h"
 #include "common/volume/picture_kind.h"
 #include "image/score/exact_share.h"
+#include "image/score/stopping.h"
 #include "image/score/survey.h"
 
 namespace dlvr {
@@ -168,7 +169,7 @@ Ranking sorted_by_score(const Ranking& blocks) {
 }  // namespace
 
 struct Ranker::State {
-  std::shared_ptr<const Looks> looks_under(const View& view);
+  std::shared_ptr<const Looks> looks_under(const View& view, const std::stop_token& stop);
 
   const Geometry geometry;
   const std::span<const Summary> summaries;
@@ -177,7 +178,7 @@ struct Ranker::State {
   std::atomic<size_t> recent_bytes = 0;
 };
 
-std::shared_ptr<const Looks> Ranker::State::looks_under(const View& view) {
+std::shared_ptr<const Looks> Ranker::State::looks_under(const View& view, const std::stop_token& stop) {
   {
     const std::scoped_lock lock(mutex);
     const auto found = std::ranges::find_if(recent, [&](const auto& looks) { return looks->are_of(view); });
@@ -186,7 +187,7 @@ std::shared_ptr<const Looks> Ranker::State::looks_under(const View& view) {
       return *found;
     }
   }
-  auto looks = std::make_shared<const Looks>(geometry, summaries, view);
+  auto looks = std::make_shared<const Looks>(geometry, summaries, view, stop);
 
   const std::scoped_lock lock(mutex);
   recent.push_front(looks);
@@ -208,11 +209,12 @@ Ranker::~Ranker() = default;
 
 size_t Ranker::kept_bytes() const { return state_->recent_bytes; }
 
-Ranking Ranker::rank(const View& asked) const {
+Ranking Ranker::rank(const View& asked, const std::stop_token& stop) const {
+  throw_if_stopped(stop);
   const NearZero near(state_->geometry, asked);
   const Geometry& geometry = near.geometry();
   const View& view = near.view();
-  const auto looks = state_->looks_under(view);
+  const auto looks = state_->looks_under(view, stop);
   const Projection projection(geometry, view);
   std::vector<Listed> listed = list_blocks(geometry.grid(), projection, *looks);
   if (const PictureKind kind(geometry, view); !kind.shows_all()) {
@@ -238,6 +240,7 @@ Ranking Ranker::rank(const View& asked) const {
   blocks.reserve(listed.size());
   Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
   for (const Listed& block : listed) {
+    throw_if_stopped(stop);
     if (const SurveySums& surveyed = survey.block_sums[block.look]; surveyed.seen_weight > 0)
       setting = setting_of(surveyed);
     blocks.push_back(assess(block, setting, *looks, survey, layout, exact, state_->summaries[block.id]));

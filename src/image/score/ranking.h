@@ -4,6 +4,7 @@
 #include <array>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <vector>
 
 #include "common/view/view.h"
@@ -37,7 +38,8 @@ class Ranker {
   Ranker(const Geometry& geometry, std::span<const Summary> summaries);
   ~Ranker();
 
-  Ranking rank(const View& asked) const;
+  // Throws a Fault soon after a stop is requested.
+  Ranking rank(const View& asked, const std::stop_token& stop = {}) const;
   // What it keeps for the transfer functions that it has met lately.
   size_t kept_bytes() const;
 

@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "common/base/fault.h"
 #include "common/view/stripe.h"
 #include "image/score/test_volume.h"
 
@@ -320,6 +321,18 @@ TEST(Ranking, AnyBytesAndAbsurdViewsGiveAWellFormedList) {
     listed += ranking.size();
   }
   EXPECT_GT(listed, 1000);
+}
+
+TEST(Ranking, OneThatIsStoppedGivesNoListAndKeepsNothing) {
+  const auto summaries = summarize_field(kRow, ripples);
+  const Ranker ranker(kRow, summaries);
+  const View view = view_from(kBesideRow, kMiddleOfRow);
+  std::stop_source stop;
+  stop.request_stop();
+  EXPECT_THROW(ranker.rank(view, stop.get_token()), Fault);
+  EXPECT_EQ(ranker.kept_bytes(), 0);
+  EXPECT_EQ(ranker.rank(view).size(), kRow.block_count());
+  EXPECT_THROW(ranker.rank(view, stop.get_token()), Fault);
 }
 
 }  // namespace
