@@ -21,12 +21,10 @@ View view_of_png(const Manifest& manifest) {
 
 }  // namespace
 
-void Composer::compose(FrameId frame, Picture picture, Done done) {
-  auto& dropped = dropped_[frame];
-  if (!dropped) dropped = std::make_shared<std::atomic<bool>>();
+void Composer::compose(FrameId frame, Picture picture, std::stop_token stop, Done done) {
   const Time due = picture.due;
-  pool_.post(due, [this, frame, dropped, picture = std::move(picture), done = std::move(done)] {
-    if (*dropped) return;
+  pool_.post(due, [this, frame, stop = std::move(stop), picture = std::move(picture), done = std::move(done)] {
+    if (stop.stop_requested()) return;
     const Time start = Clock::now();
     std::vector<Layer> layers;
     layers.reserve(picture.parts.size());
@@ -35,13 +33,13 @@ void Composer::compose(FrameId frame, Picture picture, Done done) {
     const auto in_parallel = [&](int count, const std::function<void(int)>& job) {
       pool_.for_each(picture.due, count, [&](int index) {
         const TimedShare timed(work_s);
-        if (!*dropped) job(index);
+        if (!stop.stop_requested()) job(index);
       });
     };
     const auto manifest = [&] { return json_after_start(picture.manifest); };
     const auto made =
         std::make_shared<const Composite>(composite(view_of_png(picture.manifest), layers, manifest, in_parallel));
-    if (*dropped) return;
+    if (stop.stop_requested()) return;
     const Png png{made->png.bytes(), [made](bool final) { return made->png.assemble(json_start(final)); },
                   made->ray_error};
     note_timing("compose frame={} took={:.5f} work={:.5f} encoding={:.5f}", frame, to_seconds(Clock::now() - start),
@@ -50,10 +48,6 @@ void Composer::compose(FrameId frame, Picture picture, Done done) {
                   picture.added_error, png.ray_error, png.bytes, 1000 * to_seconds(Clock::now() - start));
     asio::post(loop_, [done, png, made] { done(png, {made, &made->png}); });
   });
-}
-
-void Composer::drop_ended(const std::function<bool(FrameId)>& has_ended) {
-  std::erase_if(dropped_, [&](const auto& entry) { return *entry.second = has_ended(entry.first); });
 }
 
 }  // namespace dlvr

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
+#include <stop_token>
 
 #include "common/net/async.h"
 #include "gateway/delivery/delivery.h"
@@ -18,13 +18,11 @@ class Composer {
 
   // It runs on the loop.
   using Done = std::function<void(Png, std::shared_ptr<const PngParts>)>;
-  void compose(FrameId frame, Picture picture, Done done);
-  // Stops work on the pictures of frames that have ended. Their `done` does not run.
-  void drop_ended(const std::function<bool(FrameId)>& has_ended);
+  // A stop ends the work, and `done` may then not run.
+  void compose(FrameId frame, Picture picture, std::stop_token stop, Done done);
 
  private:
   asio::io_context& loop_;
-  std::map<FrameId, std::shared_ptr<std::atomic<bool>>> dropped_;
   DeadlinePool pool_;
 };
 

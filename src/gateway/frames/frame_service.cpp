@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "common/base/fault.h"
 #include "common/base/machine.h"
 #include "common/base/timing.h"
 #include "common/protocol/convert.h"
@@ -64,7 +65,7 @@ FrameService::FrameService(Node& node)
       results_(node.metrics().counter("dlvr_results_total", "Results of tasks, and parts of them.")),
       result_bytes_(node.metrics().counter("dlvr_result_bytes_total", "Their partial images.")),
       tick_timer_(node.loop()),
-      workers_(thread_count(16)),
+      rankers_(thread_count(16)),
       composer_(node.loop(), thread_count(16)) {
   watch_fleet();
   add_metrics(node.metrics());
@@ -157,13 +158,19 @@ void FrameService::take_result(const FleetMember& from, TaskResult result) {
 }
 
 void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& timestep) {
-  asio::post(workers_, [this, frame, view, timestep, request = FrameHandle::of(scheduler_, frame)->request()] {
-    const TimedStep step("rank", frame);
-    asio::post(node_.loop(), [this, frame, key = sharing_key(request),
-                              ranked_view = std::make_shared<const RankedView>(*timestep.facts, view)] {
-      sharing_.ranked(frame, key, ranked_view, Clock::now());
-    });
-  });
+  const FrameHandle handle = *FrameHandle::of(scheduler_, frame);
+  rankers_.post(
+      handle.due(), [this, frame, view, facts = timestep.facts, request = handle.request(), stop = handle.ending()] {
+        try {
+          const TimedStep step("rank", frame);
+          auto ranked_view = std::make_shared<const RankedView>(*facts, view, stop);
+          asio::post(node_.loop(), [this, frame, key = sharing_key(request), ranked_view = std::move(ranked_view)] {
+            sharing_.ranked(frame, key, ranked_view, Clock::now());
+          });
+        } catch (const Fault&) {
+          if (!stop.stop_requested()) throw;
+        }
+      });
 }
 
 void FrameService::order(HolderId holder, const Order& order) {
@@ -231,7 +238,8 @@ void FrameService::compose(FrameId frame, Picture picture) {
   note_timing("picture frame={} pass={} grid={} added_error={:.2f} cut={:d}", frame, picture.pass,
               int{picture.cuts.grid}, picture.added_error, picture.has_timeouts);
   sharing_.note_composing(frame, picture);
-  composer_.compose(frame, std::move(picture), [this, frame](Png png, std::shared_ptr<const PngParts> parts) {
+  const std::stop_token ending = FrameHandle::of(scheduler_, frame)->ending();
+  composer_.compose(frame, std::move(picture), ending, [this, frame](Png png, std::shared_ptr<const PngParts> parts) {
     sharing_.composed(frame, std::move(png), std::move(parts), Clock::now());
   });
 }
@@ -256,7 +264,6 @@ Async<> FrameService::keep_ticking() {
     scheduler_.tick(Clock::now());
     sharing_.tick(Clock::now());
     pacer_.release(scheduler_.pngs_sent_by(), Clock::now());
-    composer_.drop_ended([this](FrameId frame) { return scheduler_.has_ended(frame); });
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/thread_pool.hpp>
 
 #include "common/node/node.h"
 #include "common/protocol/work_wire.h"
@@ -64,9 +63,9 @@ class FrameService : public FrameSource, private SchedulerHost {
   OrderPacer pacer_;
   Counter &results_, &result_bytes_;
   asio::steady_timer tick_timer_;
-  asio::thread_pool workers_;  // Its own, so that no upload stands before a frame.
+  DeadlinePool rankers_;  // Its own, so that no upload stands before a frame.
   Composer composer_;
-  ReaderAhead reader_ahead_{node_.loop(), workers_, scheduler_.fleet(), std::bind_front(&FrameService::order, this)};
+  ReaderAhead reader_ahead_{node_.loop(), rankers_, scheduler_.fleet(), std::bind_front(&FrameService::order, this)};
 };
 
 }  // namespace dlvr

@@ -1,5 +1,6 @@
 #include "gateway/frames/reader_ahead.h"
 
+#include <boost/asio/post.hpp>
 #include <spdlog/spdlog.h>
 
 #include "common/base/fault.h"
@@ -23,20 +24,32 @@ void ReaderAhead::note(const std::string& user, uint64_t stream, const FrameRequ
     spawn(loop_, read(viewer, request, *forecast));
 }
 
+// A guess is ranked after all frames, and only while it may yet come true.
 Async<> ReaderAhead::read(std::shared_ptr<Viewer> viewer, FrameRequest request, Forecast forecast) {
+  const Time stale = Clock::now() + 2 * forecast.within;
   try {
     const ReadyTimestep timestep = co_await find_(request.dataset, forecast.timestep);
-    const TimestepFacts& facts = *timestep.facts;
-    const auto rank = [&] { return std::make_shared<const RankedView>(facts, request.view); };
-    const std::shared_ptr<const RankedView> ranked_view = co_await run_on(workers_, rank);
-    const auto subject = std::make_shared<const Subject>(facts.key, facts.geometry, request.view, facts.content);
-    const Duration limit = std::chrono::milliseconds(request.limit_ms);
-    for (auto& [holder, tasks] : plan_reading(*ranked_view, timestep, fleet_, limit, forecast.within, Clock::now()))
-      send_(holder, {viewer->id, subject, std::move(tasks), true});
+    rankers_.post(Time::max(), [=, this] {
+      auto ranked_view =
+          Clock::now() < stale ? std::make_shared<const RankedView>(*timestep.facts, request.view) : nullptr;
+      asio::post(loop_, [=, this, ranked_view = std::move(ranked_view)] {
+        if (ranked_view) order(viewer->id, request, timestep, *ranked_view, forecast.within);
+        viewer->is_planning = false;
+      });
+    });
   } catch (const Fault& fault) {
     spdlog::debug("cannot read ahead: {}", fault.what());
+    viewer->is_planning = false;
   }
-  viewer->is_planning = false;
+}
+
+void ReaderAhead::order(FrameId id, const FrameRequest& request, const ReadyTimestep& timestep,
+                        const RankedView& ranked_view, Duration within) {
+  const TimestepFacts& facts = *timestep.facts;
+  const auto subject = std::make_shared<const Subject>(facts.key, facts.geometry, request.view, facts.content);
+  const Duration limit = std::chrono::milliseconds(request.limit_ms);
+  for (auto& [holder, tasks] : plan_reading(ranked_view, timestep, fleet_, limit, within, Clock::now()))
+    send_(holder, {id, subject, std::move(tasks), true});
 }
 
 }  // namespace dlvr

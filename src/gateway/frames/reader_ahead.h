@@ -1,8 +1,7 @@
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
-
 #include "common/net/async.h"
+#include "gateway/frames/deadline_pool.h"
 #include "gateway/plan/read_ahead.h"
 
 namespace dlvr {
@@ -14,8 +13,8 @@ class ReaderAhead {
   using FindTimestep = std::function<Async<ReadyTimestep>(std::string dataset, uint32_t timestep)>;
   using SendOrder = std::function<void(HolderId, const Order&)>;
 
-  ReaderAhead(asio::io_context& loop, asio::thread_pool& workers, const FleetModel& fleet, SendOrder send)
-      : loop_(loop), workers_(workers), fleet_(fleet), send_(std::move(send)) {}
+  ReaderAhead(asio::io_context& loop, DeadlinePool& rankers, const FleetModel& fleet, SendOrder send)
+      : loop_(loop), rankers_(rankers), fleet_(fleet), send_(std::move(send)) {}
 
   void find_timesteps_with(FindTimestep find) { find_ = std::move(find); }
   // A user's POSTs all have stream 0.
@@ -29,9 +28,11 @@ class ReaderAhead {
   };
 
   Async<> read(std::shared_ptr<Viewer> viewer, FrameRequest request, Forecast forecast);
+  void order(FrameId id, const FrameRequest& request, const ReadyTimestep& timestep, const RankedView& ranked_view,
+             Duration within);
 
   asio::io_context& loop_;
-  asio::thread_pool& workers_;
+  DeadlinePool& rankers_;
   const FleetModel& fleet_;
   const SendOrder send_;
   FindTimestep find_;

@@ -23,10 +23,12 @@ int milliseconds_between(Time from, Time to) { return (to - from) / std::chrono:
 
 Excuse excuse_of_running(const Attempt& attempt) { return attempt.is_hopeless ? Excuse::hopeless : Excuse::full; }
 
-// A later pass's backups pass all other detail, but never a sketch.
-Priority as_ordered(Priority priority, bool is_sketch) {
-  if (priority == Priority::urgent) return is_sketch ? priority : Priority::pressing;
-  return std::clamp(priority, Priority::normal, Priority::background);
+// A sketch's second tries wait for all first ones, or each holder would draw every sketch in turn. Only in a frame's
+// last second do they not. They pass all detail, as do a later pass's backups.
+Priority as_ordered(const Task& task, bool is_sketch, bool doubles_urgent) {
+  if (task.priority == Priority::urgent)
+    return is_sketch && (!doubles_urgent || is_hurried_sketch(task)) ? Priority::urgent : Priority::pressing;
+  return std::clamp(task.priority, is_sketch ? Priority::pressing : Priority::normal, Priority::background);
 }
 
 }  // namespace
@@ -56,6 +58,8 @@ DrawingId Dispatcher::add_part(const Piece& part, DrawingId whole) {
 void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time now) {
   assigner_.book(sharing, now);
   Drawing& drawing = drawings_[id];
+  StripeMask urgent = 0;
+  for (const size_t n : drawing.attempts) urgent |= attempts_[n].priority == Priority::urgent ? attempts_[n].owed : 0;
   const bool is_first = drawing.attempts.empty() && !is_hedge;
   for (const Share& share : sharing.shares) {
     Task task = assigner_.task_for(drawing.estimate, drawing.levels, share);
@@ -90,7 +94,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
       fleet_.prices.note_ordered(task.effort / assigner_.capacity());
     frame_.totals.ordered += task.effort;
     if (is_hedge) frame_.totals.hedged += task.effort;
-    task.priority = as_ordered(task.priority, is_sketch_);
+    task.priority = as_ordered(task, is_sketch_, (task.stripes & ~urgent) == 0);
     frame_.outgoing.tasks[{share.by.holder, drawing.estimate.cuts.grid}].push_back(std::move(task));
   }
 }

@@ -29,6 +29,9 @@ class FrameHandle {
   const ReadyTimestep& timestep() const { return frame_.timestep; }
   std::optional<int64_t> seq() const { return frame_.seq; }
   const FrameTimes& times() const { return frame_.times; }
+  Time due() const { return scheduler_.delivery_.due(frame_.id); }  // At the client.
+  // Is stopped when the frame ends. Any thread may ask it.
+  std::stop_token ending() const { return frame_.ending.get_token(); }
   const std::string& user() const { return stream().user; }
   const ClientLink& link() const { return *stream().sink; }
   bool is_outdated() const { return scheduler_.is_outdated(frame_); }

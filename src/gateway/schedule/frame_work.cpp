@@ -9,8 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A sketch that is urgent for this long would get interactive frames refused.
-constexpr double kHeavySketchSeconds = 0.25;
+// The sketches of frames that can wait may be this long together ahead of other sketches, and ahead of others' detail.
+constexpr double kLightSketchSeconds = 0.05, kHeavySketchSeconds = 0.25;
 // A second tab or thread is no flood. So this many of a user's further sketches are urgent too.
 constexpr int kMostFurtherSketches = 2;
 constexpr double kWeightOfHoles = 100;
@@ -44,9 +44,17 @@ PassPlan FrameWork::plan_sketch(Time now) const {
     cuts.grid = sparsest();
     plan = planner_.plan(cuts, terms);
   }
-  if (!terms_.is_patient || std::ranges::max(plan.demand) < kHeavySketchSeconds) return plan;
-  PassPlan patient = planner_.plan(cuts, terms_for(background(now), now));
-  return now + time_needed(patient, now) <= frame_.times.finish ? patient : plan;
+  const auto seconds_with = [&](Priority priority) {
+    return std::ranges::max(plan.demand) + std::ranges::max(frame_.fleet.backlog(priority, now));
+  };
+  if (!terms_.is_patient || is_flood || frame_.times.is_hurried() ||
+      seconds_with(Priority::urgent) < kLightSketchSeconds)
+    return plan;
+  if (seconds_with(Priority::pressing) >= kHeavySketchSeconds) {
+    PassPlan patient = planner_.plan(cuts, terms_for(background(now), now));
+    if (now + time_needed(patient, now) <= frame_.times.finish) return patient;
+  }
+  return planner_.plan(cuts, terms_for(Priority::pressing, now));
 }
 
 // A frame may be refused once level 3 with every ray does not fit, or twice that if it asks for every ray. So its

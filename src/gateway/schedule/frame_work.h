@@ -61,7 +61,9 @@ class FrameWork {
   LimitedBy limited_by(const Manifest& manifest, RayGrid grid) const;
 
   Overdue overdue() const;
-  Overdue overdue_of_sketch() const { return sketch_ ? sketch_->overdue() : Overdue(); }
+  Overdue overdue_of_urgent_sketch() const {
+    return sketch_ && sketch_->plan().priority == Priority::urgent ? sketch_->overdue() : Overdue();
+  }
   // Nothing for a task that is not of a pass under way.
   std::optional<RayGrid> grid_of(TaskId task) const;
   // Its holders would report only later that it is gone, and it would get other frames refused meanwhile.

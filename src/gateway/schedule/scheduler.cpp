@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/base/timing.h"
+#include "common/protocol/receipts.h"
 
 namespace dlvr {
 namespace {
@@ -15,6 +16,8 @@ using namespace std::chrono_literals;
 // frames, the lag is not their doing. It takes many for a refusal that would be late itself.
 constexpr Duration kUnbearableLag = 60ms;
 constexpr size_t kFewFrames = 4, kManyFrames = 64;
+// Holders' backlogs can show cancelled work until their next heartbeat.
+constexpr Duration kCancelledWorkShows = kTellingSilence;
 
 // The same thing in the same colours, from about as far.
 bool is_turned(const View& before, const View& view) {
@@ -53,6 +56,7 @@ StreamId Scheduler::open(const std::string& user, FrameSink& sink, Time /*now*/)
 
 void Scheduler::close(StreamId id) {
   const std::deque<FrameId>& frames = streams_.at(id).frames;
+  if (!frames.empty()) abandoned_ = sampled_;
   while (!frames.empty()) end(frames_.at(frames.front()));
   streams_.erase(id);
   delivery_.close(id);
@@ -61,6 +65,7 @@ void Scheduler::close(StreamId id) {
 void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq,
                         Time arrived, Time now) {
   Stream& stream = streams_.at(stream_id);
+  if (!stream.frames.empty()) abandoned_ = now;
   for (const FrameId older : std::deque(stream.frames)) outdate(frames_.at(older));
 
   Frame& frame = frames_[stream.newest = ++last_id_];
@@ -79,8 +84,14 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
 }
 
 // An outdated view that has begun and has shown nothing yet finishes its sketch, so that a dragging user sees pictures.
+// Only one of them awaits its ranking, however far the rankings are behind.
 void Scheduler::outdate(Frame& frame) {
-  if (!frame.has_started || frame.is_shown) return supersede(frame);
+  const auto is_ranked_in_its_place = [&](FrameId id) {
+    return id < frame.id && !frames_.at(id).work && delivery_.due(id) <= delivery_.due(frame.id);
+  };
+  const bool has_stand_in =
+      !frame.work && std::ranges::any_of(streams_.at(frame.stream).frames, is_ranked_in_its_place);
+  if (!frame.has_started || frame.is_shown || has_stand_in) return supersede(frame);
   if (!frame.work) return;
   frame.work->stop_refining();
   send_orders(frame);
@@ -121,8 +132,11 @@ FrameWork::Terms Scheduler::terms_of(const Frame& frame, Style style) const {
 std::unique_ptr<FrameWork> Scheduler::make_work(Frame& frame, std::shared_ptr<const RankedView> ranked_view, Time now) {
   const Style style = ranked_view->style();
   fleet_.rates.meet(style);
-  // In a drag, what is waiting may be its own stream's.
-  if (streams_.at(frame.stream).pace.is_at_rest()) fleet_.prices.note_arrival(fleet_.backlog(Priority::normal, now));
+  // Cancelled work is no load, and nor are its own stream's sketches.
+  const auto is_anothers = [&](const auto& other) { return other.second.work && other.second.stream != frame.stream; };
+  const bool is_alone = now < abandoned_ + kCancelledWorkShows && std::ranges::none_of(frames_, is_anothers);
+  if (streams_.at(frame.stream).pace.is_at_rest())
+    fleet_.prices.note_arrival(is_alone ? Seconds() : fleet_.backlog(Priority::normal, now));
   return std::make_unique<FrameWork>(
       PassContext{std::move(ranked_view), frame.timestep, frame.times, fleet_, totals_, seed_ + (frame.id << 16)},
       policy_, terms_of(frame, style));
@@ -194,7 +208,7 @@ void Scheduler::tick(Time now) {
   if (now >= sampled_ + 10 * kTick) {
     Overdue overdue, of_sketches;
     for (const auto& [id, frame] : frames_) {
-      if (frame.work) overdue += frame.work->overdue(), of_sketches += frame.work->overdue_of_sketch();
+      if (frame.work) overdue += frame.work->overdue(), of_sketches += frame.work->overdue_of_urgent_sketch();
     }
     fleet_.sample(overdue, of_sketches, sampled_ = now);
     if (fleet_.prices.is_contended() && spdlog::should_log(spdlog::level::debug)) log_load(fleet_, now);
@@ -203,10 +217,14 @@ void Scheduler::tick(Time now) {
     Frame& frame = next++->second;
     update_times(frame);
     const Duration waited = now - frame.times.arrived;
+    // A picture can no longer be in time, but a notice can.
+    const bool is_last_moment = now + Reserve::kSafety / 2 >= delivery_.due(frame.id);
     if (frame.trial && (now >= frame.trial->end || is_outdated(frame))) {
       refuse(frame, {}, waited, now);
-    } else if (is_outdated(frame) && now + Reserve::kSafety / 2 >= delivery_.due(frame.id)) {
-      supersede(frame);  // Its picture can no longer be in time, but this notice can.
+    } else if (is_last_moment && is_outdated(frame)) {
+      supersede(frame);
+    } else if (is_last_moment && !frame.work && !delivery_.has_png(frame.id)) {
+      give_up(frame, now);
     } else if (!frame.has_started) {
       start_if_due(frame, now);
     } else if (frame.work) {
@@ -399,6 +417,7 @@ void Scheduler::supersede(Frame& frame) {
 }
 
 void Scheduler::end(Frame& frame) {
+  frame.ending.request_stop();
   if (frame.work) {
     frame.work->cancel_all();
     send_orders(frame);

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <stop_token>
 
 #include "gateway/delivery/delivery.h"
 #include "gateway/schedule/drag_pace.h"
@@ -83,6 +84,7 @@ class Scheduler {
     Delivery::Source composing;
     std::array<std::shared_ptr<const Subject>, kRayGrids> subjects;  // Of the grids that it has used.
     std::unique_ptr<FrameWork> work;                                 // Once it has been admitted.
+    std::stop_source ending;                                         // Stops whatever other threads are doing for it.
   };
   struct Stream {
     std::string user;
@@ -126,6 +128,7 @@ class Scheduler {
   std::map<FrameId, Frame> frames_;
   uint64_t last_id_ = 0;
   Time sampled_;
+  Time abandoned_;  // When a user last left a frame that was under way.
 };
 
 }  // namespace dlvr

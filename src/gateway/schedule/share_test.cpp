@@ -65,5 +65,26 @@ TEST_F(Shares, TheDetailOfAnExportIsNoBacklogOfTheLoopForOthers) {
   EXPECT_EQ(scheduler.fleet().backlog(Priority::normal, now)[kGatewayLoop], 0);
 }
 
+TEST_F(Shares, ExportsThatStartTogetherGetNoShortFrameRefused) {
+  add_test_holders(scheduler.fleet(), 1e6);
+  int64_t seq = 0;
+  for (const int limit_ms : {600'000, 8000}) {
+    for (int user = 0; user < 24; ++user) ask("film" + std::to_string(user), ++seq, limit_ms);
+    ASSERT_GT(scheduler.fleet().backlog(Priority::patient, now)[kHolders], 1.9);
+    EXPECT_EQ(ask("ada", ++seq, 500), Priority::urgent);
+    run_for(700ms, only_draw([](const SentTask& task) { return task.task.priority == Priority::urgent; }));
+    EXPECT_THAT(final_of(seq).levels, Each(testing::Ne(kMissing)));
+    run_for(10s, all_draw);
+    ASSERT_EQ(scheduler.frame_count(), 0);
+    add_test_holders(scheduler.fleet(), 1e6);
+  }
+}
+
+TEST_F(Shares, ASketchWithALongLimitStillPassesOthersDetail) {
+  add_test_holders(scheduler.fleet(), 2e6);
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.processor.book(Priority::urgent, 0.1, now);
+  EXPECT_EQ(ask("ada", 1, 10'000), Priority::pressing);
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -53,10 +53,16 @@ class Slowdown : public ScriptedScheduler {
 
 TEST_F(Slowdown, SketchesThatNeedHalfOfTheLimitAreAllWhole) { EXPECT_EQ(broken_frames(0.5), 0); }
 
-// An expected failure. Each sketch is sent twice, since it seemed to cost next to nothing.
-TEST_F(Slowdown, KnownIssueSketchesThatFitOnceButNotTwiceAreAllWhole) {
+// An expected failure. The first tries were shared out unevenly, since they seemed to cost next to nothing, and the
+// holders that are done first all repeat the same piece.
+TEST_F(Slowdown, KnownIssueSketchesThatFitOnlyIfSharedEvenlyAreAllWhole) {
   const int64_t broken = broken_frames(0.7);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, 0), "broken");
+}
+
+TEST_F(Slowdown, SketchesThatAnyHolderCanDrawAreNotAllDrawnByEach) {
+  for (HolderId id = 0; id < kTestHolders; ++id) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), id);
+  EXPECT_EQ(broken_frames(0.3), 0);
 }
 
 }  // namespace
