@@ -220,7 +220,12 @@ bool Pass::review(SlotId id, Time now) {
   slot.awaits_spares =
       is_lost && dispatcher_.seek_spares(slot.planned) && now < begun_ + kSparesShare * (times_.finish - begun_);
   const bool is_covered = recover(id, now);
-  is_stuck_ |= !has_nobody && dispatcher_.unclaimed(slot.planned) && planned.excuse() != Excuse::none;
+  // A holder that has lost its core for a moment reports next to no speed. A long frame can wait for its next probes.
+  const auto may_recover = [&](const Drawer& one) {
+    return frame_.fleet.holders()[one.holder].is_starved && times_.finish - now > kLongestInteractiveMs * 1ms;
+  };
+  is_stuck_ |= !has_nobody && dispatcher_.unclaimed(slot.planned) && planned.excuse() != Excuse::none &&
+               std::ranges::none_of(dispatcher_.candidates(slot.planned), may_recover);
   if (!can_improve(slot)) close(id);
   return is_covered && !slot.awaits_spares && !(terms_.full_detail && dispatcher_.unclaimed(slot.planned));
 }

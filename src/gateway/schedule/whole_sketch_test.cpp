@@ -125,5 +125,21 @@ TEST(FirstForecasts, OfSurfacesAreCautiousWhateverVolumesHaveTaken) {
   EXPECT_GT((*book.of(surfaces))[0][kCoarsest].effort.factor(), 1);
 }
 
+// One long gap in a short turn makes a holder report a tiny speed, until it has probed again.
+TEST_F(WholeSketch, ALongFrameOutwaitsHoldersThatLostTheirCoresForAMoment) {
+  const auto report = [&](double speed) {
+    for (HolderId id = 0; id < kCopies; ++id)
+      scheduler.fleet().note_load(id, {.speed = speed, .usual_speed = 1e7}, now);
+  };
+  request(1, 7450);
+  run_for(50ms, none_answers);
+  report(1e4);
+  run_for(400ms, [](const SentTask& task) { return task.holder < kCopies ? ResultKind::declined : ResultKind::drawn; });
+  for (const Received& one : delivered) ASSERT_NE(one.kind, Received::refusal) << one.retry_limit_ms;
+  report(1e7);
+  run_for(5s, all_draw);
+  EXPECT_THAT(run_to_end(all_draw).levels, testing::Each(0));
+}
+
 }  // namespace
 }  // namespace dlvr
