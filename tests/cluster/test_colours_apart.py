@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import resource
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -111,6 +112,21 @@ def test_a_field_that_live_holders_have_lost_is_their_failure_and_no_timeout(
     assert manifest["blocks"]["level"] == [-1]
     events = {(event["kind"], event["holder"]) for event in manifest["events"]}
     assert events == {("failure", holder.id) for holder in homes[lost]}
+
+
+def test_holders_that_cannot_reach_them_have_failures_and_no_timeouts(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", *NO_REPAIR)
+    load_on(cluster, "density", cluster.holders[:3])
+    load_on(cluster, "speed", cluster.holders[3:])
+    for holder in cluster.holders[1:5]:
+        holder.kill()
+    cluster.wait_until_serving()
+    # The last lender keeps its connection to the gateway, and can neither take nor make another.
+    resource.prlimit(cluster.holders[5].pid, resource.RLIMIT_NOFILE, (0, 0))
+    manifest = manifest_in_full(cluster)
+    assert manifest["blocks"]["level"] == [-1]
+    events = {(event["kind"], event["holder"]) for event in manifest["events"]}
+    assert events == {("failure", holder.id) for holder in cluster.holders[:3]}
 
 
 def test_a_holder_that_has_lost_its_own_borrows_them(start_cluster: StartCluster) -> None:

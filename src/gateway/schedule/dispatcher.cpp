@@ -260,6 +260,12 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
     if (has_voxels(attempt))
       drawing.failures.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority, excuse});
     end(attempt);
+  } else if (result.kind == ResultKind::unreadable && attempt.borrows) {
+    // It is cut off from its lenders, which other holders may reach.
+    assigner_.shun(holder);
+    drawing.lacking.push_back({holder, attempt.region});
+    if (has_voxels(attempt)) drawing.failures.push_back({EventKind::failure, holder, attempt.sent, now});
+    end(attempt);
   } else if (result.kind != ResultKind::progress) {
     note_absent(attempt, std::move(result.lacking), now);
     end(attempt);

@@ -8,6 +8,16 @@ using namespace std::chrono_literals;
 
 using TrueEvents = ScriptedScheduler;
 
+void colour_by_a_field_apart(ReadyTimestep& timestep) {
+  ReadyTimestep colours = timestep;
+  auto apart = std::make_shared<std::vector<Replicas>>(*timestep.replicas);
+  for (Replicas& homes : *apart) {
+    for (HolderId& home : homes) home = (home + kCopies) % kTestHolders;
+  }
+  colours.replicas = apart;
+  timestep.colours = std::make_shared<const ReadyTimestep>(colours);
+}
+
 TEST_F(TrueEvents, NoTimeoutNamesAnOrderThatHasNoReceipt) {
   request(std::nullopt);
   run_for(50ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
@@ -112,6 +122,50 @@ TEST_F(TrueEvents, AFailedLoanIsNoTimeoutOfItsBorrower) {
     EXPECT_TRUE(is_home(std::stoi(event.holder.substr(1)), event.blocks.front())) << event.holder;
 }
 
+TEST_F(TrueEvents, AHolderThatCannotReachTheLendersOfItsColoursHasFailedAndAnotherIsAsked) {
+  colour_by_a_field_apart(timestep);
+  const BlockId block = ranked_view->ranking().front().id;
+  const Replicas homes = (*timestep.replicas)[block];
+  const auto cut_off_below = [&](HolderId end) -> Script {
+    return [&, end](const SentTask& task) {
+      return is_home(task.holder, block) && task.holder < end ? ResultKind::unreadable : ResultKind::drawn;
+    };
+  };
+  request(std::nullopt);
+  EXPECT_THAT(run_to_end(cut_off_below(homes.back())).levels, testing::Each(0));
+  timestep.is_from_memory = [] { return true; };  // It is no sign of a move either.
+  request(std::nullopt);
+  const Manifest& manifest = run_to_end(cut_off_below(kTestHolders));
+  EXPECT_EQ(manifest.levels.front(), kMissing);
+  EXPECT_THAT(manifest.events, testing::Each(testing::Field(&Event::kind, EventKind::failure)));
+}
+
+// One block takes 1.5 s on any holder, which fits the frame's own time, but not what the large frame leaves of it.
+TEST_F(TrueEvents, WorkThatFitsIsNoTimeoutForBeingHandedBackBesideALargeFrame) {
+  scheduler.fleet().link.set_peak(30e6);
+  png_bytes = 200'000;
+  Ranking ranking = made_up_ranking(timestep.facts->geometry, 64, 1);
+  ranking.front().effort[0] = 2e6;
+  ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
+  const auto is_heavy = [&](const SentTask& task) { return level_in(task, ranking.front().id) == 0; };
+  request_on(stream, 1, 2000, 320);
+  run_for(50ms, only_draw([&](const SentTask& task) { return !is_heavy(task); }));
+  const std::vector<SentTask> heavy = open_tasks();
+  request_on(scheduler.open("", *this, now), 2, 2000, 3000);
+  run_for(10ms, none_answers);
+  double effort = 0;
+  for (const SentTask& task : heavy) effort += task.task.effort + kEffortPerTask;
+  for (const HolderId home : (*timestep.replicas)[ranking.front().id]) {
+    scheduler.fleet().holders()[home].speed = effort / kCopies / 1.8;
+    scheduler.fleet().holders()[home].processor = {};
+  }
+  for (const SentTask& task : heavy) answer(task, ResultKind::declined);
+  run_to_end(only_draw([&](const SentTask& task) { return task.frame == heavy.at(0).frame && !is_heavy(task); }));
+  const auto small = std::ranges::find(delivered, Received::final, &Received::kind);
+  ASSERT_EQ(small->seq, 1);
+  for (const Event& event : small->manifest.events) EXPECT_GT(event.ended_ms, 1900);
+}
+
 class SpareCopies : public ScriptedScheduler {
  protected:
   // Its holders on record are down. Another is known to have it from `answered` on.
@@ -162,13 +216,7 @@ TEST_F(SpareCopies, ColoursAreBorrowedFromThem) {
 }
 
 TEST_F(TrueEvents, WithoutTheCatalogWorkThatComesBackForLackOfTimeIsNoSignOfMovedColours) {
-  ReadyTimestep colours = timestep;
-  auto apart = std::make_shared<std::vector<Replicas>>(*timestep.replicas);
-  for (Replicas& homes : *apart) {
-    for (HolderId& home : homes) home = (home + kCopies) % kTestHolders;
-  }
-  colours.replicas = apart;
-  timestep.colours = std::make_shared<const ReadyTimestep>(colours);
+  colour_by_a_field_apart(timestep);
   timestep.is_from_memory = [] { return true; };
   const BlockId block = ranked_view->ranking().front().id;
   request(std::nullopt);

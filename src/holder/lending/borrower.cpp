@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/fault.h"
+#include "common/protocol/receipts.h"
 
 namespace dlvr {
 namespace {
@@ -63,9 +64,11 @@ Async<Borrower::Asking> Borrower::fetch(const Job& job, std::span<Need> needs, b
     }
     ++calls;
     const std::shared_ptr<void> turn(nullptr, [&calls](void*) { --calls; });
+    const Time dialled = Clock::now();
+    const Duration for_dial = patience();
     try {
       const ConnectionPtr connection =
-          co_await endpoint_.dial_shared(lender.address, Role::holder, lender.name, patience(), lender.detour.get());
+          co_await endpoint_.dial_shared(lender.address, Role::holder, lender.name, for_dial, lender.detour.get());
       for (bool brought = true; brought && goes_on();) {
         wire::Borrow request = ask_for(needs, kStepBytes);
         request.set_ticket(lender.ticket);
@@ -79,7 +82,12 @@ Async<Borrower::Asking> Borrower::fetch(const Job& job, std::span<Need> needs, b
       }
     } catch (const Fault& fault) {
       spdlog::debug("could not borrow from {}: {}", lender.name, fault.what());
-      ending = std::max(ending, fault.reason == "busy" ? Asking::busy : Asking::cut_short);
+      // A dial that has used up a short time says nothing about the lender.
+      const bool was_rushed = for_dial < kTellingSilence && Clock::now() >= dialled + for_dial;
+      const bool is_unreachable = fault.reason == "connection_lost" || (fault.reason == "unreachable" && !was_rushed);
+      ending = std::max(ending, fault.reason == "busy" ? Asking::busy
+                                : is_unreachable       ? Asking::unreachable
+                                                       : Asking::cut_short);
     }
   }
   if (!goes_on()) ending = Asking::cut_short;
@@ -110,6 +118,7 @@ Async<> Borrower::gather(const Job& job, std::span<Need> needs, Time deadline, L
   while (true) {
     const Asking ending = co_await fetch(job, colours, true, deadline);
     if (ending == Asking::answered) result.lacking = unmet_blocks(colours);
+    if (ending == Asking::unreachable) result.kind = ResultKind::unreadable;
     if (ending < Asking::no_turn) break;
     co_await sleep_for(ending == Asking::busy ? std::exchange(pause, std::min(2 * pause, kLongestPause))
                                               : kLookForRoom);

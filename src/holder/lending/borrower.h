@@ -21,11 +21,12 @@ class Borrower {
         drawing_bytes_(drawing_bytes) {}
 
   // Those under the job's stripes, from one lender after another. Gives no bricks if they did not come in its time.
+  // The answer is then `unreadable` if it lacks colours from a lender that it cannot reach, since time would not help.
   Async<LoanResult> borrow(std::shared_ptr<const Job> job);
 
  private:
   // How asking ended, from best to worst. With `no_turn`, a lender already had as many of its calls as it takes.
-  enum class Asking : uint8_t { answered, cut_short, no_turn, busy };
+  enum class Asking : uint8_t { answered, cut_short, unreachable, no_turn, busy };
 
   std::vector<Need> needs_of(const Job& job) const;
   Async<Asking> fetch(const Job& job, std::span<Need> needs, bool of_colours, Time deadline);
