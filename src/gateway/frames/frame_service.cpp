@@ -11,6 +11,7 @@
 #include "common/base/timing.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/receipts.h"
+#include "gateway/schedule/frame_handle.h"
 #include "image/composite/compose.h"
 
 namespace dlvr {
@@ -238,10 +239,20 @@ void FrameService::compose(FrameId frame, Picture picture) {
   note_timing("picture frame={} pass={} grid={} added_error={:.2f} cut={:d}", frame, picture.pass,
               int{picture.cuts.grid}, picture.added_error, picture.has_timeouts);
   sharing_.note_composing(frame, picture);
-  const std::stop_token ending = FrameHandle::of(scheduler_, frame)->ending();
-  composer_.compose(frame, std::move(picture), ending, [this, frame](Png png, std::shared_ptr<const PngParts> parts) {
+  const FrameHandle handle = FrameHandle::of(scheduler_, frame).value();
+  // What keeps it from more detail is told when it leaves, since holders can fall silent after a sketch.
+  std::function<LimitedBy()> limit;
+  if (picture.manifest.limited_by) limit = handle.limit_on(picture);
+  picture.manifest.limited_by.reset();
+  const auto done = [this, frame, limit](Png png, std::shared_ptr<const PngParts> parts) {
+    if (limit) {
+      png.assemble = [parts, limit](bool final) {
+        return parts->assemble(std::string(json_start(final)) + json_of_limit(limit()) + ',');
+      };
+    }
     sharing_.composed(frame, std::move(png), std::move(parts), Clock::now());
-  });
+  };
+  composer_.compose(frame, std::move(picture), handle.ending(), done);
 }
 
 Async<> FrameService::keep_ticking() {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/protocol/receipts.h"
+
 namespace dlvr {
 namespace {
 
@@ -323,8 +325,16 @@ bool FrameWork::is_over() const {
 // planned, or was given up, leaves no event to say so. A frozen holder costs detail long before it counts as failed.
 static bool lacks_holders(const PassContext& frame) {
   const auto& holders = frame.fleet.holders();
+  // A short frame ends before `is_silent` is set. So a heartbeat counts that is missed while other holders are heard.
+  Time heard;
+  for (const HolderModel& holder : holders) heard = std::max(heard, holder.last_heard);
+  const bool is_link_free = !frame.fleet.link.is_full(heard) && !frame.fleet.link.is_congested(heard);
   const auto has_failed = [&](HolderId id) {
-    return id >= holders.size() || holders[id].standing != Standing::well || holders[id].is_silent;
+    if (id >= holders.size()) return true;
+    const HolderModel& holder = holders[id];
+    const bool has_missed_heartbeat = is_link_free && holder.unconfirmed_from < heard &&
+                                      holder.last_heard + kMissedHeartbeat + holder.round_trip < heard;
+    return holder.standing != Standing::well || holder.is_silent || has_missed_heartbeat;
   };
   size_t copies = 0, lost = 0;
   for (const RankedBlock& block : frame.ranked_view->ranking()) {

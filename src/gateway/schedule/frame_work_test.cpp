@@ -178,6 +178,15 @@ TEST_F(HolderFaults, ACoarseFrameBlamesHoldersThatAreOnlySilentSoFar) {
   EXPECT_EQ(run_to_end(all_draw).limited_by.value_or(LimitedBy()).cause, "failed_holders");
 }
 
+TEST_F(HolderFaults, ACoarseFrameBlamesHoldersThatHaveMissedAHeartbeatSinceTheirOrders) {
+  add_test_holders(scheduler.fleet(), 7e5);
+  auto& holders = scheduler.fleet().holders();
+  for (const HolderId id : {0, 1}) holders[id].last_heard = holders[id].unconfirmed_from = now - 400ms;
+  holders[2].last_heard = now;
+  request(1);
+  EXPECT_EQ(run_to_end(all_draw).limited_by.value_or(LimitedBy()).cause, "failed_holders");
+}
+
 TEST_F(HolderFaults, AFullDetailFrameKeepsTryingUntilItsTimeIsUp) {
   const FrameRequest wish{
       .limit_ms = 60'000, .view = {.width = 320, .height = 320, .camera = kTestCamera}, .full_detail = true};
