@@ -25,7 +25,7 @@ from .race import Race, backoff_for, complete_request, with_every_ray
 from .redrawing import check_if_recoloured
 from .reduction_call import ShareDone, call_derivation
 from .reductions import Reductions
-from .series import as_stated, as_volumes, describe, describe_appended
+from .series import as_stated, as_volumes, describe, describe_appended, require_chosen_grid_fits
 from .slices import Slice, level_for_plane, read_slice
 from .snapshot import Snapshot
 from .stream import Stream
@@ -233,9 +233,9 @@ class Client(Reductions):
     ) -> Json:
         """Saves arrays of shape (nz, ny, nx), one a timestep, without loading them whole. Returns the description.
 
-        `description` may give block, origin, spacing, field, units, length_units, time_units, times, and timesteps if
-        more will follow. Wrap an array in a Volume for another axis order, fill values or a change of units. Arrays
-        that all state their times are put in that order.
+        `description` may give block, origin, spacing, field, units, length_units, time_units, times, the periodic axes
+        (such as "xz"), and timesteps if more will follow. Wrap an array in a Volume for another axis order, fill values
+        or a change of units. Arrays that all state their times are put in that order.
 
         With beside="density" it is kept on that dataset's holders, and has its grid and times unless it states its own.
 
@@ -275,6 +275,8 @@ class Client(Reductions):
         )
         request = describe_appended(volumes, first_timestep, description)
         known = find_dataset(self._gateways, name, may_be_new=not first_timestep)
+        if known:
+            require_chosen_grid_fits(volumes[0], request, known)
         dataset = known or describe(name, volumes, 0, description | ({} if first_timestep is None else {"times": []}))
         snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
         compared = compare_repeated(self._gateways, known, request, snapshots, progress, compare_all) if known else {}

@@ -121,6 +121,11 @@ class Encoding:
     def is_scaled(self) -> bool:
         return (self.scale, self.offset) != (1, 0)
 
+    def with_fills(self, fills: Sequence[float]) -> Encoding:
+        """The user's. NaN among them says that what was in doubt is true data."""
+        doubt = None if any(map(math.isnan, fills)) and not self.is_doubt_final else self.doubt
+        return replace(self, fill_values=(*self.fill_values, *fills), doubt=doubt)
+
     def without_range(self) -> Encoding:
         return replace(self, low=-math.inf, high=math.inf)
 

@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 
 _BLOCKS = 16, 32, 64, 128, 256
 _USUAL_MOST_BLOCKS = 32768
+_MOST_BLOCKS = 1 << 18
 _LONGEST_LABEL = 256
 _NUMBER = re.compile(r"(\d+(?:\.\d+)?)")
 _PART = re.compile(
@@ -77,6 +78,19 @@ def _on_one_clock(volumes: list[Volume], stated: Json) -> list[Volume]:
     return [it.dated(None, "") if it.may_count_from_own_start else it for it in volumes]
 
 
+def _comoving_if_expanding(volumes: list[Volume], stated: Json) -> list[Volume]:
+    """A dataset has one grid, and the outputs of a cosmological run share only a comoving one."""
+    places = [volume.source.comoving_place for volume in volumes]
+    if not all(places) or "length_units" in stated or all(it.spacing == volumes[0].spacing for it in volumes):
+        return volumes
+    warnings.warn(
+        f"the box expands, so its lengths are saved as comoving ones, in {places[0]['length_units']}. The values are "
+        "proper, so multiply an integral by the cube of its timestep's expansion factor.",
+        stacklevel=1,
+    )
+    return [volume.restated(place) for volume, place in zip(volumes, places, strict=True)]
+
+
 def as_volumes(
     timesteps: Sequence[Sliceable | Volume],
     stated: Json,
@@ -93,7 +107,7 @@ def as_volumes(
     if stated.get("origin") is not None:
         place["origin"] = 0, 0, 0  # So that none is looked for. The true one follows, with its units.
     volumes = [(it if isinstance(it, Volume) else Volume(it, **place)).restated(stated) for it in timesteps]
-    volumes = _on_one_clock(volumes, stated)
+    volumes = _on_one_clock(_comoving_if_expanding(volumes, stated), stated)
     if "times" not in stated:
         _require_one_date(volumes)
     if "times" not in stated and needs_times:
@@ -264,14 +278,17 @@ def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
         units = {
             key: first if first and factor(own, first) == 1 else own for key, (own, first) in spellings.items() if own
         }
-        merged: Json = {"shape": list(volume.shape[::-1]), **units, **known, **stated}
+        periodic = {"periodic": volume.source.periodic} if volume.source.periodic else {}
+        merged: Json = {"shape": list(volume.shape[::-1]), **units, **known, **periodic, **stated}
         return {key: [abs(float(x)) for x in value] if key == "spacing" else value for key, value in merged.items()}
 
     for number, volume in enumerate(volumes):
         if facts(volume) != facts(volumes[0]):
+            cure = volume.source.cure_of_other_grid or (
+                "Load it as a dataset of its own, or state what holds for all, as with --units, --origin and --spacing."
+            )
             raise BadVolume(
-                f"array {number} ({volume.name}) has {facts(volume)}, but the first has {facts(volumes[0])}. Load it "
-                "as a dataset of its own, or state what holds for all, as with --units, --origin and --spacing."
+                f"array {number} ({volume.name}) has {facts(volume)}, but the first has {facts(volumes[0])}. {cure}"
             )
     _require_one_quantity(volumes, stated)
     vouched = {"field_is_stated": True} if "field" in stated else {}
@@ -291,15 +308,19 @@ def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: 
     stated = _bare(stated, volumes)
     facts, first = _shared_facts(volumes, stated), volumes[0]
 
-    def fits(block: int) -> bool:
-        return math.prod(math.ceil(n / block) for n in first.shape) <= _USUAL_MOST_BLOCKS
+    def blocks_of(edge: int) -> int:
+        return math.prod(math.ceil(n / edge) for n in first.shape)
 
-    block = next(filter(fits, (32, 64, 128)), 256)
+    block = next((edge for edge in (32, 64, 128) if blocks_of(edge) <= _USUAL_MOST_BLOCKS), 256)
     dataset: Json = {"name": name, "block": block, "timesteps": first_timestep + len(volumes), "field": first.field}
     dataset |= facts
     if dataset["block"] not in _BLOCKS:
         raise BadVolume(f"block must be one of {_BLOCKS}")
     dataset["block"] = int(dataset["block"])
+    if blocks_of(dataset["block"]) > _MOST_BLOCKS:  # The gateway would say so only when all of it had been read.
+        cure = "a larger block" if blocks_of(_BLOCKS[-1]) <= _MOST_BLOCKS else "a part of it, or a coarser level"
+        voxels = " x ".join(map(str, dataset["shape"]))
+        raise BadVolume(f"{voxels} voxels are over the {_MOST_BLOCKS:,} blocks of a timestep. Choose {cure}.")
     if first_timestep + len(volumes) > dataset["timesteps"]:
         raise BadVolume(f"timesteps={dataset['timesteps']} is too few for these arrays")
     own = {} if "times" in stated else _own_times(volumes)
@@ -313,6 +334,15 @@ def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: 
 def as_stated(dataset: Json, stated: Json) -> Json:
     """Beside another dataset, the gateway takes the block from that one."""
     return dataset | {"block": None} if stated.get("beside") and "block" not in stated else dataset
+
+
+def require_chosen_grid_fits(volume: Volume, request: Json, dataset: Json) -> None:
+    """The gateway would refuse it only when all of it had been read, and knows no cure."""
+    if not (cure := volume.source.cure_of_other_grid):
+        return
+    ours, theirs = ({key: it[key] for key in ("shape", "spacing", "length_units")} for it in (request, dataset))
+    if ours["shape"] != theirs["shape"] or not all(map(math.isclose, ours["spacing"], theirs["spacing"])):
+        raise BadVolume(f"{volume.name} has {ours}, but the dataset has {theirs}. {cure}")
 
 
 def describe_appended(volumes: Sequence[Volume], first_timestep: int | None, stated: Json) -> Json:

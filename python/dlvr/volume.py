@@ -154,6 +154,8 @@ class Volume:
         is_made = "_encoding" in vars(self)
         if is_made and name in ("array", "axes", "at", "sparse") and value is not getattr(self, name):
             raise BadVolume(f"{name} cannot be set later. Give it to Volume or open_volume.")
+        if is_made and name == "fill_values" and self.source.holds_means:
+            raise BadVolume("the fill values of a resampled grid cannot be set later. Give them to from_spherical.")
         if is_made and name in ("fill_values", "scale", "offset", *_STATED_LATER):
             is_edit = name == "time" or (name == "spacing" and _lengths(_numbers(value)) == _lengths(self.spacing))
             self._state({name: value}, is_edit=is_edit)
@@ -226,14 +228,8 @@ class Volume:
     def _encoding_with(self, fill_values: Sequence[float], scale: float, offset: float) -> Encoding:
         if not (math.isfinite(scale) and scale and math.isfinite(offset)):
             raise BadVolume("the scale must be a finite number other than zero, and the offset finite")
-        own = self.source.encoding
-        return replace(
-            own,
-            fill_values=(*own.fill_values, *fill_values),
-            scale=own.scale * scale,
-            offset=own.offset * scale + offset,
-            doubt=None if any(map(math.isnan, fill_values)) and not own.is_doubt_final else own.doubt,
-        )
+        own = self.source.encoding.with_fills(fill_values)
+        return replace(own, scale=own.scale * scale, offset=own.offset * scale + offset)
 
     @property
     def has_arrays_time(self) -> bool:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import numpy as np
 import pytest
 import yt
+from mesh_files import ramses
 from test_volume import RAMP
 
 from dlvr import BadVolume, from_yt
@@ -94,10 +95,10 @@ def test_a_voxel_is_the_mean_of_the_meshs_own_cells(patches, refine_by, level):
     np.testing.assert_allclose(values, own_cells(dataset.all_data(), field, level), rtol=1e-6)
 
 
-@pytest.mark.parametrize("level", [0, 2])
-def test_an_octree(level):
-    refined = np.uint8([8, 0, 0, 8, *[0] * 8, 0, 0, 0, 0, 0])
-    dataset = yt.load_octree(refined, {("gas", "density"): 1 + RANDOM.random((15, 1))}, num_zones=1, partial_coverage=0)
+@pytest.mark.parametrize("level", [0, 1, 2])
+def test_an_octree(tmp_path, level):
+    dataset = ramses(tmp_path)
+    assert np.bincount(dataset.all_data().ires).tolist() == [63, 7, 8]
     values = in_pieces(from_yt(dataset, ("gas", "density"), level), side=3)
     np.testing.assert_allclose(values, own_cells(dataset.all_data(), ("gas", "density"), level), rtol=1e-6)
 
@@ -105,7 +106,11 @@ def test_an_octree(level):
 @pytest.mark.parametrize("is_periodic", [False, True])
 @pytest.mark.parametrize("field", ["radial_velocity", "radius", "velocity_cylindrical_theta"])
 def test_all_pieces_have_the_same_field_parameters(field, is_periodic):
-    dataset, field = mesh(NESTED, is_periodic=is_periodic), ("index" if field == "radius" else "gas", field)
+    # yt's own offsets from the centre are right in a periodic domain only if that begins at 0.
+    dataset, field = (
+        mesh(NESTED, is_periodic=is_periodic, edges=(0, 2) if is_periodic else (-1, 1)),
+        ("index" if field == "radius" else "gas", field),
+    )
     own = {
         "center": dataset.arr([0.3, -0.2, 0.1], "code_length"),
         "bulk_velocity": dataset.arr([1, 2, 3], "cm/s"),
@@ -238,9 +243,7 @@ def test_grids_that_are_no_box_of_equal_cells_are_refused(options, words):
 def test_snapshots_are_put_in_the_order_of_their_own_times():
     snapshots = [yt.load_uniform_grid({"f": RAMP.T}, (3, 4, 5), sim_time=time) for time in (2, 1, 0)]
     volumes = [from_yt(snapshot, ("stream", "f")) for snapshot in snapshots]
-    assert [(volume.time, volume.time_units) for volume in as_volumes(volumes, {})] == [
-        (n, "code_time") for n in (0, 1, 2)
-    ]
+    assert [(volume.time, volume.time_units) for volume in as_volumes(volumes, {})] == [(n, "s") for n in (0, 1, 2)]
     for volume in volumes:
         volume.time += 10  # The user's own times may fall.
     assert [volume.time for volume in as_volumes(volumes, {})] == [12, 11, 10]
@@ -284,7 +287,15 @@ def test_a_refined_spherical_mesh_has_yts_values_at_the_voxels_centres():
         for level, low, high in ((0, 0, 1), (1, 0.25, 0.75))
     ]
     dataset = yt.load_amr_grids(grids, [8] * 3, bounds, geometry="spherical", length_unit="km")
-    volume = from_yt(dataset, ("gas", "density"), side=20, low=(-2600, -2510, -1003), length_units="m", units="kg/m**3")
+    volume = from_yt(
+        dataset,
+        ("gas", "density"),
+        side=20,
+        low=(900, -610, -403),
+        high=(1900, 390, 290),
+        length_units="m",
+        units="kg/m**3",
+    )
     found, places = in_pieces(volume), places_of(volume) / [1000, 1, 1]
     inside = abs(places[..., 0] - 1.5) < 1
     assert volume.shape == (14, 20, 20) and np.array_equal(np.isfinite(found), inside)

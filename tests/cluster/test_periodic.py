@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import numpy as np
 import pytest
+import yt
 
 import dlvr
+from import_routes import Routes
 
 VALUES = np.random.default_rng(0).random((24, 40, 48), "f4")
 PLACE = {"origin": (-12, 0, 5), "spacing": (0.5, 1, 2), "block": 16}
@@ -13,8 +15,13 @@ CENTRE = -11.1, 38.2, 6.3
 
 
 @pytest.fixture(scope="module")
-def client(start_module_cluster):
-    return dlvr.Client.local(start_module_cluster(holders=3).dir)
+def routes(start_module_cluster):
+    return Routes(start_module_cluster(holders=3))
+
+
+@pytest.fixture(scope="module")
+def client(routes):
+    return dlvr.Client.local(routes.cluster.dir)
 
 
 def radii(periodic, centre=CENTRE):
@@ -61,3 +68,22 @@ def test_the_axes_pass_to_other_datasets_and_to_later_timesteps(client):
     client.upload("other", VALUES, periodic="z", **PLACE)
     with pytest.raises(dlvr.Refused, match="same periodic axes"):
         client.statistics("other * lender")
+
+
+def test_both_commands_record_the_axes(routes, tmp_path):
+    np.save(path := tmp_path / "box.npy", VALUES)
+    for result in routes.commands("--periodic", "yz", path):
+        result.check(VALUES, periodic="yz")
+
+
+def test_a_run_from_yt_has_yts_mass_in_a_sphere_at_its_corner(client):
+    def run(time, refinement=1):
+        density = VALUES.T.repeat(refinement, 0).astype(float), "g/cm**3"
+        return yt.load_uniform_grid({"density": density}, density[0].shape, length_unit="km", sim_time=time)
+
+    client.upload("from-yt", dlvr.from_yt(first := run(1), "density"))
+    mass = first.sphere([0.02, 0.97, 0.1], 0.3)["gas", "mass"].sum().to_value("g")
+    assert client.statistics("from-yt", sphere=((2e3, 97e3, 1e4), 3e4)).integral == pytest.approx(mass)
+    assert client.append("from-yt", dlvr.from_yt(run(2), "density"))["times"] == [1, 2]
+    with pytest.raises(dlvr.BadVolume, match="the same level="):
+        client.append("from-yt", dlvr.from_yt(run(3, refinement=2), "density"))

@@ -74,11 +74,13 @@ def _resampled(source: Any, array: str | None, coordinates: Sequence[Any], optio
         with opened(source, array, None) as found:
             source = found
     source = described(source)
-    return resampled(source, [_coordinate(given, source) for given in coordinates], *own)
+    return resampled(
+        source, [_coordinate(given, source) for given in coordinates], options.get("fill_values", ()), *own
+    )
 
 
 def from_spherical(source: Any, array: str | None = None, *, r: Any, theta: Any, phi: Any, **options: Any) -> Volume:
-    """A file's array, or any other, on a spherical grid. Each voxel has the value of the cell that holds its centre.
+    """A file's array, or any other, on a spherical grid. Cells that are smaller than a voxel are averaged by volume.
 
     `r`, `theta` (from +z) and `phi` (from +x towards +y) are the cells' centres or edges: numbers, or their paths in
     the file. The voxels fill the box from `low` to `high`, by default around the whole sphere, with `side` along its

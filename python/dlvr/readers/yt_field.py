@@ -1,0 +1,252 @@
+"""A field of a yt dataset: its units, what it depends on, and its values in the mesh's own cells. This needs yt."""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+from collections import OrderedDict
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+from unyt.dimensions import length, mass, time
+from yt.data_objects.construction_data_containers import YTSmoothedCoveringGrid
+from yt.fields.field_detector import FieldDetector
+from yt.utilities.exceptions import YTFieldNotFound
+
+from ..errors import BadVolume
+from .pasting import Floats, Indices
+from .yt_mesh import Mesh
+
+_MOST_KEPT_BYTES = 1 << 30
+
+# Volume, mass, moment of inertia, momentum, force, angular momentum, energy and power.
+_AMOUNTS = {length**3} | {
+    mass * length**a / time**b for a, b in ((0, 0), (2, 0), (1, 1), (1, 2), (2, 1), (2, 2), (2, 3))
+}
+_VOLUMES = {("index", "cell_volume"), ("index", "volume")}
+_WIDTHS = {("index", "dx"), ("index", "dy"), ("index", "dz")}
+# All that yt works out from a cell's offset from the centre comes from these.
+_OFFSETS = [
+    ("index", "radius"),
+    *(("index", f"spherical_{name}") for name in ("radius", "theta", "phi")),
+    *(("index", f"cylindrical_{name}") for name in ("radius", "theta", "z")),
+]
+_BY_HAND = "Upload the fields that it comes from, work it out from their client.voxels(), and upload that array."
+
+
+class _View:
+    """One of yt's objects with some attributes replaced. The user's own is never changed."""
+
+    def __init__(self, seen: Any, **replaced: Any) -> None:
+        vars(self).update(replaced, _seen=seen)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._seen, name)
+
+    def __getitem__(self, field: Any) -> Any:
+        return self._seen[field]
+
+
+class _KeptGrids:
+    """The values that were read last, of all fields. A coarse grid serves many pieces, and each piece is read twice."""
+
+    def __init__(self) -> None:
+        self._values: OrderedDict[Any, Floats] = OrderedDict()
+        self._bytes = 0
+        self._lock = threading.Lock()
+
+    def get(self, key: Any) -> Floats | None:
+        with self._lock:
+            if key in self._values:
+                self._values.move_to_end(key)
+            return self._values.get(key)
+
+    def keep(self, key: Any, values: Floats) -> None:
+        with self._lock:
+            if key not in self._values:
+                self._values[key], self._bytes = values, self._bytes + values.nbytes
+            while self._bytes > _MOST_KEPT_BYTES and len(self._values) > 1:
+                self._bytes -= self._values.popitem(last=False)[1].nbytes
+
+
+_kept = _KeptGrids()
+
+
+def _inputs_of(dataset: Any, name: Any) -> dict[Any, Any]:
+    """yt's description of a field, and of all that it comes from, by their names."""
+    detector = FieldDetector(ds=dataset)
+    detector._num_ghost_zones = detector.nd  # Or a gradient's inputs would go to another detector, unseen.
+    detector[name]
+    return {used: dataset.field_info[used] for used in (name, *detector) if used in dataset.field_info}
+
+
+class Field:
+    """One that needs neighbours, such as a gradient, is NaN where those lie beyond a face that is not periodic."""
+
+    def __init__(self, mesh: Mesh, name: Any, units: str | None, parameters: Mapping[str, Any]) -> None:
+        self.mesh, dataset = mesh, mesh.dataset
+        whole = mesh.region(mesh.left, mesh.right, dict(parameters))
+        self.parameters = {**parameters, "center": whole.center}  # Left to itself, yt gives each piece its own centre.
+        try:
+            (self.name,) = whole._determine_fields(name)
+        except YTFieldNotFound as error:
+            raise BadVolume(f"{error} The dataset's derived_field_list has all its fields.") from error
+        info = dataset.field_info[self.name]
+        self.is_of_particles = info.sampling_type == "particle"
+        self.is_on_mesh = mesh.has_cells and self.name[0] != "deposit"
+        self._inputs = _inputs_of(dataset, self.name)
+        needs = [need for used in self._inputs.values() for need in used.validators]
+        self.reach = max((getattr(need, "ghost_zones", 0) for need in needs), default=0)  # In neighbours on each side.
+        self._own_units = dataset.quan(1, info.output_units).units
+        self.units = (
+            dataset.quan(1, self._own_units).to(units).units if units else mesh.units.of_values(self._own_units)
+        )
+        self._key = object()
+
+        # yt wraps an offset from the centre as if every domain began at 0.
+        is_wrapped_rightly = (
+            np.array_equal(dataset.periodicity, mesh.is_periodic) and not mesh.left[mesh.is_periodic].any()
+        )
+        is_mended = mesh.geometry == "cartesian" and not is_wrapped_rightly
+        self._mended_offsets = [name for name in _OFFSETS if is_mended and name in self._inputs]
+        is_padded_by_yt = not mesh.grids or (dataset.dimensionality < 3 and all(dataset.periodicity))
+        self._is_padded_here = bool(self.reach) and mesh.geometry == "cartesian" and not is_padded_by_yt
+        if self.reach and self.is_on_mesh and mesh.geometry == "cartesian":
+            self._require_neighbours()
+
+    @property
+    def is_extensive(self) -> bool | None:
+        """Whether it grows with a cell's volume, as mass does. None if its units and its inputs leave that open."""
+        if not _VOLUMES.isdisjoint(self._inputs) or (self._inputs.keys() >= _WIDTHS and not self.reach):
+            return True if self.is_amount else None
+        # A stored mass may be a cell's, or a molecule's.
+        stored = (info for name, info in self._inputs.items() if name in self.mesh.dataset.field_list)
+        amounts = [info for info in stored if self.mesh.dataset.quan(1, info.units).units.dimensions in _AMOUNTS]
+        return None if amounts else False
+
+    @property
+    def is_amount(self) -> bool:
+        return self._own_units.dimensions in _AMOUNTS
+
+    def _require_neighbours(self) -> None:
+        mesh, problem = self.mesh, ""
+        ratios = (mesh.dataset.relative_refinement(n, n + 1) for n in range(mesh.levels.max(initial=0)))
+        if len({grid.Level for grid in mesh.grids if not grid.Parent}) > 1:
+            problem = "yt has none where the level changes in a mesh that stores only its finest blocks"
+        elif any(np.any(ratio != 2) for ratio in ratios):
+            problem = "yt gets them wrong unless every level refines by 2"
+        elif not np.array_equal(mesh.root_sizes, mesh.dataset.domain_dimensions):
+            problem = "yt has miscounted this domain's cells"
+        elif self._mended_offsets and not self._is_padded_here:
+            problem = "yt gets their offsets from the centre wrong in this periodic box"
+        if problem:
+            raise BadVolume(f"{self.name} needs each cell's neighbours, and {problem}. {_BY_HAND}")
+
+    def in_grid(self, number: int) -> Floats:
+        """The values in all cells of one of the mesh's grids, indexed as yt does."""
+        if (values := _kept.get((self._key, number))) is None:
+            _kept.keep((self._key, number), values := self._read_grid(number))
+        return values
+
+    def _read_grid(self, number: int) -> Floats:
+        mesh, reach, grid = self.mesh, self.reach, self.mesh.grids[number]
+        if self._is_padded_here:
+            padded = _PaddedGrid(mesh, grid, reach, self.parameters)
+            values = self._of(padded)[(slice(reach, -reach),) * 3]
+        else:
+            with _borrowed(grid, self.parameters):
+                values = self._of(grid)
+        if values.shape != tuple(grid.ActiveDimensions):
+            raise self._no_scalar()
+        if reach and mesh.geometry == "cartesian":
+            cells = np.ix_(*map(np.arange, mesh.firsts[number], mesh.stops[number]))
+            return self._known(values, cells, mesh.sizes_at(grid.Level))
+        return values
+
+    def in_cells(self, low: Floats, high: Floats) -> Iterator[tuple[Indices, Indices, Floats]]:
+        """For an octree: batches of the leaves of one level that meet a box.
+
+        Each has that level's sizes, the leaves' indices with a row for each axis, and their values.
+        """
+        mesh = self.mesh
+        for chunk in mesh.region(low, high, self.parameters).chunks([], "io"):
+            if not (levels := chunk.ires).size:
+                continue
+            if (values := self._of(chunk)).ndim != 1:
+                raise self._no_scalar()
+            places = ((chunk.fcoords.d - mesh.left) / (mesh.right - mesh.left)).T
+            for level in np.unique(levels):
+                sizes, is_chosen = mesh.sizes_at(level), levels == level
+                cells = (places.compress(is_chosen, axis=1) * sizes[:, None]).astype(np.int64)
+                cells = np.minimum(cells, sizes[:, None] - 1)
+                yield sizes, cells, self._known(values[is_chosen], cells, sizes)
+
+    def _of(self, cells: Any) -> Floats:
+        dataset = self.mesh.dataset
+        at_zero = _View(
+            dataset, periodicity=tuple(self.mesh.is_periodic), domain_left_edge=0 * dataset.domain_left_edge
+        )
+        for name in self._mended_offsets:
+            info = self._inputs[name]
+            if name == ("index", "radius"):  # It is right wherever the domain begins.
+                view = _View(cells, ds=_View(dataset, periodicity=at_zero.periodicity))
+            else:
+                view = _View(cells, ds=at_zero)
+            offsets = info._function(info, view)
+            cells.field_data[name] = (
+                offsets.to(info.units) if hasattr(offsets, "units") else dataset.arr(offsets, info.units)
+            )
+        return np.asarray(cells[self.name].astype(np.float64).to_value(self.units))
+
+    def _known(self, values: Floats, cells: Any, sizes: Indices) -> Floats:
+        for axis in np.flatnonzero(self.mesh.is_resolved & ~self.mesh.is_periodic) if self.reach else ():
+            values = np.where((cells[axis] < self.reach) | (cells[axis] >= sizes[axis] - self.reach), np.nan, values)
+        return values
+
+    def _no_scalar(self) -> BadVolume:
+        return BadVolume(f"{self.name} has not one value for each cell. Choose a scalar at the cells' centres.")
+
+
+@contextlib.contextmanager
+def _borrowed(grid: Any, parameters: Mapping[str, Any]) -> Iterator[None]:
+    """Leaves the user's grid as it was, with no field kept in it."""
+    before = grid.field_parameters, grid.field_data
+    grid.field_parameters, grid.field_data = before[0] | dict(parameters), type(before[1])()
+    try:
+        yield
+    finally:
+        grid.field_parameters, grid.field_data = before
+
+
+class _PaddedGrid(YTSmoothedCoveringGrid):  # type: ignore[misc]
+    """A grid with its ghost zones, which yt refuses to make at a face that is not periodic.
+
+    yt's own cure, force_periodicity(), changes the user's dataset, and with it every field that depends on a centre.
+    """
+
+    _skip_add = True  # Or it would take its base's place in all datasets.
+
+    def __init__(self, mesh: Mesh, grid: Any, reach: int, parameters: Mapping[str, Any]) -> None:
+        self._mesh = mesh
+        place = grid.Level, grid.LeftEdge - reach * grid.dds, grid.ActiveDimensions + 2 * reach
+        super().__init__(*place, ds=mesh.dataset, num_ghost_zones=reach, field_parameters=dict(parameters))
+
+    def _setup_data_source(self, level_state: Any = None) -> None:
+        super()._setup_data_source(level_state)
+        (level_state.data_source if level_state else self._data_source).ds = _View(self.ds, periodicity=(True,) * 3)
+
+    def _minimal_box(self, dds: Any) -> Any:
+        """At level 0 yt rounds the corner down, which can shift the grid by a cell, and so across a face."""
+        if self.level > 0:
+            return super()._minimal_box(dds)
+        return self.global_startindex, self.global_startindex + self.ActiveDimensions, self.ActiveDimensions
+
+    def _update_level_state(self, level_state: Any) -> None:
+        """Keeps the far side of the domain out of the ghost zones that are interpolated from a coarser level."""
+        sizes = self._mesh.sizes_at(level_state.current_level)
+        for values in level_state.fields:
+            for axis in np.flatnonzero(self._mesh.is_resolved & ~self._mesh.is_periodic):
+                cells = level_state.global_startindex[axis] + np.arange(values.shape[axis])
+                values.swapaxes(0, axis)[(cells < 0) | (cells >= sizes[axis])] = np.nan
+        super()._update_level_state(level_state)

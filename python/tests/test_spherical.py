@@ -1,0 +1,79 @@
+"""Spherical grids whose cells are smaller than the voxels."""
+
+from __future__ import annotations
+
+import numpy as np
+import pytest
+import yt
+from test_volume import whole
+from test_yt import in_pieces
+
+from dlvr import BadVolume, from_spherical, from_yt
+
+R, PHI = np.geomspace(0.01, 10, 49), np.linspace(0, 2 * np.pi, 13)
+THETA = np.pi / 2 + np.array([-np.pi / 2, -1, -0.4, -0.1, -0.02, -0.004, 0, 0.004, 0.02, 0.1, 0.4, 1, np.pi / 2])
+VOLUMES = np.einsum("i,j,k", np.diff(R**3) / 3, -np.diff(np.cos(THETA)), np.diff(PHI))
+
+
+def dense(cells):
+    density = np.ones(VOLUMES.shape)
+    density[cells] = 1e12
+    return density
+
+
+def from_arrays(density, **options):
+    return from_spherical(density, r=R, theta=THETA, phi=PHI, axes="xyz", **options)
+
+
+def through_yt(density, **options):
+    edges = R, THETA, PHI
+    place = {"bbox": np.array([each[[0, -1]] for each in edges]), "cell_widths": list(map(np.diff, edges))}
+    run = yt.load_uniform_grid({"density": (density, "g/cm**3")}, density.shape, geometry="spherical", **place)
+    return from_yt(run, ("gas", "density"), **options)
+
+
+@pytest.mark.parametrize("load", [from_arrays, through_yt])
+@pytest.mark.parametrize("side", [32, 45])
+@pytest.mark.parametrize("cells", [np.s_[:10], np.s_[20], np.s_[:45, 5:7]], ids=["core", "shell", "disc"])
+def test_mass_in_cells_that_hold_no_voxels_centre_is_kept(load, side, cells):
+    volume = load(density := dense(cells), side=side)
+    mass = np.nansum(whole(volume), dtype=float) * np.prod(volume.spacing)
+    assert mass == pytest.approx(np.sum(density * VOLUMES), rel=0.02)
+
+
+def test_a_voxel_is_the_same_in_every_piece():
+    volume = from_arrays(np.random.default_rng(0).random(VOLUMES.shape), side=20)
+    np.testing.assert_array_equal(in_pieces(volume).T, whole(volume))
+
+
+@pytest.mark.parametrize("load", [from_arrays, through_yt])
+def test_the_default_box_says_which_shells_it_averages(load):
+    with pytest.warns(UserWarning, match=r"from r = 0\.01 to 0\.75.* averaged.*--min"):
+        load(dense(0))
+
+
+def test_a_fill_value_is_not_averaged():
+    values = np.full(VOLUMES.shape, 7, "i2")
+    values[:12] = -999
+    volume = from_arrays(values, side=16, fill_values=[-999], scale=2)
+    assert set(whole(volume)[np.isfinite(whole(volume))]) == {14}
+    with pytest.raises(BadVolume, match="cannot be set later"):
+        volume.fill_values = [7]
+
+
+def test_a_refined_patch_counts_in_place_of_the_cells_that_it_covers():
+    bounds = np.array([[0, 2], [0, np.pi], [0, 2 * np.pi]])
+    grids = [
+        {"left_edge": bounds[:, 0], "right_edge": bounds[:, 1] / [2**level, 1, 1], "level": level}
+        | {
+            "dimensions": [8, 8 << level, 8 << level],
+            "density": (np.full((8, 8 << level, 8 << level), value), "g/cm**3"),
+        }
+        for level, value in enumerate([1.0, 1.0, 1.0])
+    ]
+    grids[0]["density"][0][:4] = grids[1]["density"][0][:4] = 1e9
+    grids[2]["density"][0][0] = 1e6
+    run = yt.load_amr_grids(grids, [8] * 3, bounds, geometry="spherical")
+    volume = from_yt(run, ("gas", "density"), side=12)
+    mass = np.nansum(whole(volume), dtype=float) * np.prod(volume.spacing)
+    assert mass == pytest.approx(4 / 3 * np.pi * (8 + 1e6 / 16**3), rel=0.05)
