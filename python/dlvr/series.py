@@ -39,15 +39,18 @@ def _bare(stated: Json, volumes: Sequence[Volume]) -> Json:
     return stated
 
 
-def _require_one_date(volumes: Sequence[Volume]) -> None:
-    """Among times that are not tied to their files' dates by their units."""
+def _of_one_date(volumes: list[Volume], stated: Json) -> list[Volume]:
+    """Times that their units do not tie to their files' dates cannot be compared if those differ."""
     timed = [volume for volume in volumes if volume.time is not None]
     dated = next((volume for volume in timed if volume.has_unrecorded_clock), None)
-    if dated and (other := next((volume for volume in timed if volume.source.date != dated.source.date), None)):
+    if not dated or not (other := next((it for it in timed if it.source.date != dated.source.date), None)):
+        return volumes
+    if "times" not in stated:
         raise BadVolume(
             f"{dated.name} and {other.name} state different dates, and their times may count from those or from the "
             "start of the run. Give the times with --times, or times=."
         )
+    return [volume.dated(None, "") for volume in volumes]
 
 
 def _require_clear_times(volumes: Sequence[Volume], earlier_times: Callable[[], Sequence[float]]) -> None:
@@ -108,8 +111,7 @@ def as_volumes(
         place["origin"] = 0, 0, 0  # So that none is looked for. The true one follows, with its units.
     volumes = [(it if isinstance(it, Volume) else Volume(it, **place)).restated(stated) for it in timesteps]
     volumes = _on_one_clock(_comoving_if_expanding(volumes, stated), stated)
-    if "times" not in stated:
-        _require_one_date(volumes)
+    volumes = _of_one_date(volumes, stated)
     if "times" not in stated and needs_times:
         _require_clear_times(volumes, earlier_times)
     times = [volume.time for volume in volumes if volume.time is not None]
