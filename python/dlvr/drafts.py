@@ -30,9 +30,19 @@ def _rights(path: Path) -> tuple[object, ...]:
     return status.st_uid, status.st_gid, status.st_nlink, {name: os.getxattr(path, name) for name in names}
 
 
+def sync(draft: Path) -> None:
+    """A rename can reach the disk before the bytes do, and a power cut would then leave an empty file."""
+    descriptor = os.open(draft, os.O_WRONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def _rename_over(draft: Path, target: Path) -> bool:
     """False if that is not allowed, or would change who shares the file."""
     try:
+        sync(draft)
         if target.exists():
             shutil.copymode(target, draft)
             if _rights(draft) != _rights(target):

@@ -17,7 +17,7 @@ from PIL.PngImagePlugin import PngInfo
 
 from .backoff import Backoff
 from .client import Client
-from .drafts import draft_folder, replacing, require_writable
+from .drafts import draft_folder, replacing, require_writable, sync
 from .errors import DlvrError
 from .figures import labelled, on_white
 from .frame import Frame, Json, colour_dataset, saved_manifest
@@ -190,7 +190,8 @@ def _save_in_folder(pictures: Iterable[Picture], folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     with draft_folder(folder) as drafts:
         for number, picture in enumerate(pictures):
-            Path(drafts, f"{number:05}.png").write_bytes(_png_of(picture))
+            (draft := Path(drafts, f"{number:05}.png")).write_bytes(_png_of(picture))
+            sync(draft)
         if not (names := os.listdir(drafts)):
             raise ValueError("a movie needs at least one frame")
         earlier = [folder / name for name in os.listdir(folder) if re.fullmatch(r"\d{5}\.png", name)]

@@ -43,7 +43,8 @@ void write_private_text(const std::filesystem::path& file, std::string_view text
   std::string draft = file.string() + ".XXXXXX";
   const int descriptor = mkstemp(draft.data());
   if (descriptor < 0) throw file_fault("write", file);
-  const bool written = write(descriptor, text.data(), text.size()) == std::ssize(text);
+  // A rename can reach the disk before the bytes do, and a power cut would then leave the file empty.
+  const bool written = write(descriptor, text.data(), text.size()) == std::ssize(text) && fsync(descriptor) == 0;
   if (close(descriptor) != 0 || !written) {
     std::filesystem::remove(draft);
     throw file_fault("write", file);

@@ -9,7 +9,8 @@ namespace dlvr {
 
 std::string read_text(const std::filesystem::path& file);
 
-// Only the owner can read the file. Readers see the old text or the new one. Creates missing folders. Does not sync.
+// Only the owner can read the file. Readers see the old text or the new one, even after a power cut: sync its folder to
+// be sure of the new one. Creates missing folders.
 void write_private_text(const std::filesystem::path& file, std::string_view text);
 
 // Makes a file's contents, or a folder's list of names, survive a power cut.

@@ -5,10 +5,12 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
 #include <fstream>
 #include <iostream>
 #include <map>
+#include <memory>
 #include <optional>
 #include <sstream>
 
@@ -27,6 +29,12 @@ void write_in_place(const fs::path& path, std::string_view bytes) {
   std::ofstream file(path, std::ios::binary);
   if (file << bytes) file.close();
   require(file.good());
+}
+
+// A rename can reach the disk before the bytes do, and a power cut would then leave neither the old file nor the new.
+void sync_draft(const fs::path& draft) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(draft.c_str(), "ae"), std::fclose);
+  require(file && fsync(fileno(file.get())) == 0);
 }
 
 // Where its links lead. None for a device, a pipe, a file that the user may not write, or a descriptor, whose file may
@@ -71,6 +79,7 @@ bool replace(const fs::path& file, std::string_view bytes) {
   std::error_code failure, ignored;
   try {
     write_in_place(draft, bytes);
+    sync_draft(draft);
     if (fs::exists(file)) fs::permissions(draft, fs::status(file).permissions(), ignored);
     if (would_take_away(draft, file)) throw std::system_error(EPERM, std::generic_category());
     fs::rename(draft, file);
