@@ -3,6 +3,7 @@ import { clamp, digitsFor, formatValue, roundStep } from "./numbers.js";
 
 const MOST_TICKS = 7;
 const LEAST_GAP_PX = 6;
+const MOST_OVERHANG_PX = 10;
 
 /** Lays values out from position 0 to 1, by a histogram's edges, so the gateway alone knows the scales. */
 export class Axis {
@@ -44,6 +45,12 @@ export class Axis {
   showTicks(row) {
     const labels = this.#tickLabels();
     row.replaceChildren(...labels);
+    // A long label at an end would be cut off, and read as another number.
+    const room = row.getBoundingClientRect();
+    for (const [n, { left, right }] of labels.map((label) => label.getBoundingClientRect()).entries()) {
+      const shift = clamp(0, room.left - MOST_OVERHANG_PX - left, room.right + MOST_OVERHANG_PX - right);
+      labels[n].style.setProperty("--shift", `${shift}px`);
+    }
     /** @type {DOMRect[]} */
     const kept = [];
     for (const [n, box] of labels.map((label) => label.getBoundingClientRect()).entries()) {

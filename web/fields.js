@@ -21,6 +21,12 @@ export function onSlide(model, slider, edit) {
   slider.onchange = () => model.change(edit);
 }
 
+/** @param {HTMLInputElement} field It is made wide enough. @param {string} text */
+export function showInFull(field, text) {
+  if (field.value !== text) field.value = text;
+  field.style.setProperty("--letters", String(text.length));
+}
+
 /**
  * @param {Model} model @param {HTMLInputElement} field @param {(value: number) => void} take
  * @returns {(text: string) => void} Shows a value in it.
@@ -35,9 +41,10 @@ function numberField(model, field, take) {
     else model.report(field.validationMessage.replace(/\.$/, ""));
   };
   return (text) => {
-    if (isEditing || field.value === text) return;
-    field.value = text;
-    if (field === document.activeElement) field.select();
+    if (isEditing) return;
+    const isNew = field.value !== text;
+    showInFull(field, text);
+    if (isNew && field === document.activeElement) field.select();
   };
 }
 

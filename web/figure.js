@@ -1,8 +1,8 @@
 // The panel's controls for surfaces, cuts, colours from a second field, and transparency.
 
 import { button, byId, input, select } from "./dom.js";
-import { onSlide, onView } from "./fields.js";
-import { FLOAT32_DIGITS, digitsFor, rounded } from "./numbers.js";
+import { onSlide, onView, showInFull } from "./fields.js";
+import { digitsFor, exactDigits, rounded } from "./numbers.js";
 import { addScaled, boundsOf } from "./space.js";
 
 /** @typedef {import("./model.js").Model} Model */
@@ -47,8 +47,8 @@ function addSurfaceControls(model) {
     input("opacity").disabled = input("layers").disabled = Boolean(first);
     if (first && model.axis) slider.value = String(model.axis.positionOf(first.value));
     // What the user is typing stays, unless the surfaces change.
-    const text = surfaces.map(({ value }) => rounded(value, FLOAT32_DIGITS)).join(", ");
-    if (text !== shown) values.value = shown = text;
+    const text = surfaces.map(({ value }) => rounded(value, exactDigits(value))).join(", ");
+    if (text !== shown) showInFull(values, (shown = text));
   });
   model.addEventListener("axis", update);
 }

@@ -1,6 +1,7 @@
 import { formatCount } from "./numbers.js";
 
 const LEAST_PERIOD_MS = 1500;
+const TELLING_SHARE = 0.1; // Of the copies, as for a gateway's "failed_holders".
 const PERIOD_MS_PER_HOLDER = 30; // The status grows with the cluster.
 
 /** @param {ClusterStatus} status Those that are shut out and empty are left out. */
@@ -12,6 +13,8 @@ export function holdersInUse({ holders, blocks_counted }) {
 export class HolderWatch extends EventTarget {
   /** Empty while all are up. */
   text = "";
+  /** Whether enough are down to cost a coarse picture detail. */
+  areManyDown = false;
   isRecovering = false;
   #gateways;
   #count = 0;
@@ -33,7 +36,11 @@ export class HolderWatch extends EventTarget {
     this.#askedAt = performance.now();
     if (!status) return;
     const holders = holdersInUse(status);
-    const down = holders.filter(({ state }) => state === "down").length;
+    const failed = holders.filter(({ state }) => state === "down");
+    const down = failed.length;
+    const weight = (/** @type {HolderStatus[]} */ some) =>
+      some.reduce((sum, { copies }) => sum + (status.blocks_counted ? copies : 1), 0);
+    this.areManyDown = weight(failed) / weight(holders) >= TELLING_SHARE;
     this.isRecovering = Boolean(status.recovering);
     this.#count = holders.length;
     const verb = down === 1 ? "is" : "are";

@@ -2,6 +2,7 @@ import { Axis } from "./axis.js";
 import { penOf } from "./dom.js";
 import { restyled, settingsOfEdit, withLayerCount, withSettings, without } from "./edits.js";
 import { Refusal, patienceFor, pause, timestepPath } from "./gateways.js";
+import { sourceOf } from "./source.js";
 import { inPanelsWords } from "./wording.js";
 
 /** A layer is clear beyond this many widths from its value. */
@@ -407,7 +408,7 @@ export class Model extends EventTarget {
 
   /** @param {View} view Of the model. */
   #dataOf(view) {
-    return `${this.dataset?.id} ${view.timestep}`;
+    return sourceOf(view.timestep, this.dataset);
   }
 
   #loadAxes() {

@@ -1,4 +1,6 @@
-export const FLOAT32_DIGITS = 7;
+const USUAL_DIGITS = 7;
+const FLOAT32_DIGITS = 9; // So many tell any two apart.
+const SURE_DIGITS = 15; // Of a sum of doubles.
 
 /** @type {(value: number, low: number, high: number) => number} */
 export const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
@@ -18,8 +20,30 @@ export const withUnit = (number, unit) => (unit ? `${number} ${unit}` : number);
 
 /** How many digits tell values within this range apart. */
 export function digitsFor(/** @type {number} */ low, /** @type {number} */ high) {
-  return Math.min(3 + Math.ceil(Math.log10(1 + Math.abs(low / (high - low)))), 17);
+  return Math.min(3 + Math.ceil(Math.log10(1 + (Math.abs(low / (high - low)) || 0))), 17);
 }
+
+/** The fewest digits that give this very number back: as a float32, if it is one. */
+export function exactDigits(/** @type {number} */ value) {
+  const read = Math.fround(value) === value ? Math.fround : Number;
+  let digits = 1;
+  while (digits < 17 && read(rounded(value, digits)) !== value) digits++;
+  return digits;
+}
+
+/**
+ * How many digits a computed value needs, among others that differ from it by about `spread`.
+ * @param {number} value @param {number} spread
+ */
+export const digitsWithin = (value, spread) =>
+  spread > 0 ? clamp(digitsFor(value, value + spread), USUAL_DIGITS, SURE_DIGITS) : FLOAT32_DIGITS;
+
+/**
+ * No two stored values read alike. An expression's or a projection's have more digits than are worth showing.
+ * @param {number} value @param {number} spread As for `digitsWithin`.
+ */
+export const formatVoxel = (value, spread = 0) =>
+  formatValue(value, Math.fround(value) === value ? exactDigits(value) : digitsWithin(value, spread));
 
 /**
  * With enough digits to tell it from its neighbours.
@@ -29,6 +53,7 @@ export function formatAmong(values, index) {
   const others = [values[index - 1], values[index + 1]].filter(
     (other) => other !== undefined && other !== values[index],
   );
+  if (others.length === 0) return formatVoxel(values[index]);
   let digits = 5;
   const isAmbiguous = () =>
     others.some(

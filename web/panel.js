@@ -4,7 +4,7 @@ import { button, byId, input, make, select } from "./dom.js";
 import { addLimitField, addRangeFields, onSlide, onView } from "./fields.js";
 import { addFigureControls } from "./figure.js";
 import { joinColormap, splitColormap } from "./model.js";
-import { FLOAT32_DIGITS, clamp, digitsFor, formatCount, formatValue, rounded } from "./numbers.js";
+import { clamp, digitsFor, exactDigits, formatCount, formatValue, rounded } from "./numbers.js";
 import { centreOf, fittedCentre, formatCoordinate, voxelAt } from "./plane.js";
 import { pointAt } from "./space.js";
 
@@ -134,7 +134,7 @@ function addStyleControls(model) {
 /** @param {Histogram} histogram */
 function factsOf({ min, max, finite_voxels, no_data_voxels }) {
   if (finite_voxels === 0) return "This timestep has no data.";
-  const [low, high] = [min, max].map((value) => formatValue(value, min < max ? digitsFor(min, max) : FLOAT32_DIGITS));
+  const [low, high] = [min, max].map((value) => formatValue(value, Math.min(digitsFor(min, max), exactDigits(value))));
   const gaps = no_data_voxels ? `; ${formatCount(no_data_voxels)} voxels have no data` : "";
   return `This timestep runs from ${low} to ${high}${gaps}.`;
 }

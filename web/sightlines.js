@@ -2,8 +2,8 @@
 
 import { Axis } from "./axis.js";
 import { button, byId, canvas, penOf, select } from "./dom.js";
-import { FLOAT32_DIGITS, clamp, formatShare, formatValue, withUnit } from "./numbers.js";
-import { expression, reduce, selectionOf, unitOf } from "./reduction.js";
+import { clamp, formatShare, formatValue, formatVoxel, withUnit } from "./numbers.js";
+import { Reduction, expression, selectionOf, unitOf } from "./reduction.js";
 
 const PIXELS = 768;
 const SHADES = 256;
@@ -47,9 +47,8 @@ function requestFor(view, dataset, kind) {
   return { ...selectionOf(view), ...what, ...plane, level };
 }
 
-/** @param {Float64Array} values @param {boolean} isCentred Whether the middle colour is to mean zero. */
-function axisFor(values, isCentred) {
-  const sorted = values.filter((value) => Number.isFinite(value)).sort();
+/** @param {Float64Array} sorted @param {boolean} isCentred Whether the middle colour is to mean zero. */
+function axisFor(sorted, isCentred) {
   const positive = sorted.filter((value) => value > 0);
   const ends = [sorted[0] ?? 0, sorted[sorted.length - 1] ?? 0];
   const reach = Math.max(...ends.map(Math.abs)) || 1;
@@ -65,9 +64,14 @@ function axisFor(values, isCentred) {
 
 /**
  * @param {Float64Array} values Row by row from the bottom.
- * @param {Axis} axis @param {Uint32Array} shades @param {string} units
+ * @param {boolean} isCentred @param {Uint32Array} shades @param {string} units
  */
-function draw(values, axis, shades, units) {
+function draw(values, isCentred, shades, units) {
+  const sorted = values.filter((value) => Number.isFinite(value)).sort();
+  const axis = axisFor(sorted, isCentred);
+  // Between the quartiles, since an empty corner or one peak would hide how little the rest differs.
+  const spread = sorted[(3 * sorted.length) >> 2] - sorted[sorted.length >> 2];
+  const format = (/** @type {number} */ value) => withUnit(formatVoxel(value, spread), units);
   const paint = (/** @type {string} */ id, /** @type {Uint32Array} */ pixels, /** @type {number} */ width) => {
     const surface = Object.assign(canvas(id), { width, height: pixels.length / width });
     penOf(surface).putImageData(new ImageData(new Uint8ClampedArray(pixels.buffer), width), 0, 0);
@@ -85,7 +89,7 @@ function draw(values, axis, shades, units) {
   picture.onpointerdown = picture.onpointermove = ({ offsetX, offsetY }) => {
     const [column, row] = [offsetX, offsetY].map((at) => Math.floor((at / picture.clientWidth) * PIXELS));
     const value = upright[row * PIXELS + column];
-    picture.title = Number.isFinite(value) ? withUnit(formatValue(value, FLOAT32_DIGITS), units) : "no data";
+    picture.title = Number.isFinite(value) ? format(value) : "no data";
     byId("sighted-value").textContent = picture.title;
   };
 }
@@ -94,24 +98,30 @@ function draw(values, axis, shades, units) {
 export function offerSightlines(model, gateways) {
   const dialog = /** @type {HTMLDialogElement} */ (byId("sighted"));
   const say = (/** @type {string} */ text) => (byId("sighted-note").textContent = text);
+  const askedOf = (/** @type {View} */ view, /** @type {Dataset} */ dataset) =>
+    requestFor(view, dataset, select("sight-kind").value);
+  const reduction = new Reduction(model, gateways, askedOf, (hasDataChanged) => {
+    byId("sighted-figure").hidden = true;
+    say("A dataset that this was worked out from has been deleted or changed.");
+    if (!hasDataChanged) dialog.close();
+  });
   gateways.closed.addEventListener("abort", () => dialog.close());
+  dialog.onclose = () => dialog.open || reduction.drop();
   button("sight").onclick = async () => {
     const { view, dataset } = model;
     if (!view || !dataset) return;
     const [{ value: kind, text: title }] = Array.from(select("sight-kind").selectedOptions);
-    const [body, controller] = [requestFor(view, dataset, kind), new AbortController()];
-    const showProgress = (/** @type {number} */ done) => say(`Working: ${formatShare(done)}`);
-    dialog.onclose = () => dialog.open || controller.abort();
+    const [body, signal] = [askedOf(view, dataset), reduction.begin()];
     byId("sighted-figure").hidden = true;
     dialog.showModal();
     try {
-      const { parts, units: all } = await reduce(gateways, body, controller.signal, showProgress);
+      const { parts, units: all } = await reduction.ask({}, (done) => say(`Working: ${formatShare(done)}`));
       const units = kind === "integral" ? unitOf(all[body.dataset], dataset.length_units) : all[body.dataset];
-      const name = expression() || dataset.field || dataset.name;
+      const name = expression() ? body.dataset : dataset.field || dataset.name;
       const bytes = Uint8Array.from(atob(parts[0].values), (letter) => letter.charCodeAt(0));
       const [values, [low, high]] = [new Float64Array(bytes.buffer), view.transfer.range];
       const isCentred = low === -high && (!expression() || values.some((value) => value < 0));
-      draw(values, axisFor(values, isCentred), model.shades(view.transfer.colormap, SHADES), units);
+      draw(values, isCentred, model.shades(view.transfer.colormap, SHADES), units);
       const facts = [
         `${title} of ${name}${units && ` (${units})`}${body.box ? " in the clip box" : ""}`,
         `timestep ${view.timestep}`,
@@ -120,7 +130,7 @@ export function offerSightlines(model, gateways) {
       ];
       say(`${facts.filter(Boolean).join(", ")}.`);
     } catch (error) {
-      if (!controller.signal.aborted) say(`Not worked out: ${/** @type {Error} */ (error).message}.`);
+      if (!signal.aborted) say(`Not worked out: ${/** @type {Error} */ (error).message}.`);
     }
   };
 }

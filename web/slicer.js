@@ -1,8 +1,9 @@
 import { byId, canvas, freshPen, penOf } from "./dom.js";
 import { timestepPath } from "./gateways.js";
-import { FLOAT32_DIGITS, formatValue, withUnit } from "./numbers.js";
+import { formatVoxel, withUnit } from "./numbers.js";
 import { Plane, axesAcross, centreOf, formatCoordinate, voxelAt } from "./plane.js";
 import { drawRulers } from "./rulers.js";
+import { sourceOf } from "./source.js";
 import { pointAt } from "./space.js";
 
 const PATIENCE_MS = 60000;
@@ -76,7 +77,7 @@ export class Slicer {
     if (!view?.slice || !dataset) return;
     const plane = new Plane(dataset, view.slice, this.#stage.element);
     const box = plane.visibleBox(sizer.voxels(passing));
-    const key = JSON.stringify([dataset.id, timestepPath(view), view.slice.axis, box]);
+    const key = JSON.stringify([sourceOf(view.timestep, dataset), view.slice.axis, box]);
     if (key !== this.#cut?.key) {
       this.#draw();
       if (this.#fetching && (passing || this.#fetching.key === key)) return;
@@ -119,7 +120,7 @@ export class Slicer {
   /** Its voxels are then older than the frames that follow, so they must not come back. */
   leave() {
     this.#stop();
-    this.#cut = undefined;
+    this.#cut = this.#shown = undefined;
   }
 
   /** Hangs up on the call that is under way. */
@@ -214,7 +215,7 @@ export class Slicer {
     byId("probe-place").textContent = `${withUnit(place, dataset.length_units)}\nvoxel ${voxel.join(", ")}`;
     const tell = (/** @type {string} */ text) => turn === this.#probes && (byId("probe-value").textContent = text);
     const tellValue = (/** @type {number} */ value) =>
-      tell(Number.isFinite(value) ? withUnit(formatValue(value, FLOAT32_DIGITS), dataset.units) : "no data");
+      tell(Number.isFinite(value) ? withUnit(formatVoxel(value), dataset.units) : "no data");
 
     if (box.level === 0 && voxel.every((index, n) => index >= box.min[n] && index < box.max[n])) {
       const [column, row] = [plane.right, plane.up].map((n) => voxel[n] - box.min[n]);

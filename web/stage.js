@@ -28,8 +28,12 @@ export class Stage {
   #isDegraded = false;
   #verdict;
 
-  /** @param {import("./model.js").Model} model @param {import("./verdict.js").Verdict} verdict */
-  constructor(model, verdict) {
+  /**
+   * @param {import("./model.js").Model} model @param {import("./verdict.js").Verdict} verdict
+   * @param {import("./holders.js").HolderWatch} holders
+   */
+  constructor(model, verdict, holders) {
+    holders.addEventListener("change", () => holders.areManyDown && this.#blameHolders());
     this.#model = model;
     this.#verdict = verdict;
     verdict.addEventListener("change", () => this.#labelSave());
@@ -62,6 +66,15 @@ export class Stage {
     this.#showWhyCoarse(current ? frame.manifest : undefined);
     this.#showAge();
     this.#drawOverlay();
+  }
+
+  /** A short frame can end before its gateway knows that holders have frozen. Nor can the picture get sharper then. */
+  #blameHolders() {
+    const manifest = this.frame?.manifest;
+    if (!manifest?.limited_by || this.#verdict.progress !== "final") return;
+    this.#isDegraded = true;
+    this.#showWhyCoarse({ ...manifest, limited_by: { cause: "failed_holders" } });
+    this.#verdict.setProgress("degraded");
   }
 
   /**

@@ -60,7 +60,7 @@ export class Viewer {
     const model = (this.#model = new Model(gateways));
     this.#holders = new HolderWatch(gateways);
     const verdict = (this.#verdict = new Verdict(gateways, model, this.#holders));
-    const stage = (this.#stage = new Stage(model, verdict));
+    const stage = (this.#stage = new Stage(model, verdict, this.#holders));
     this.#slicer = new Slicer(gateways, model, stage, verdict, () => this.#playOnAfter(LEAST_PLAY_STEP_MS));
     this.#improver = new Improver(gateways, (frame) => stage.show(frame, true));
     this.#feed = new Feed(gateways, {
@@ -122,6 +122,8 @@ export class Viewer {
     });
     model.addEventListener("change", () => (wasGone = Boolean(model.lacking)));
     new ResizeObserver(() => stage.element.clientHeight > 0 && model.change(() => {}, true)).observe(stage.element);
+    // The next timestep would outdate their results.
+    for (const id of ["measure", "sight"]) button(id).addEventListener("click", () => this.#setPlaying(false));
     window.onhashchange = () => this.#openLink();
     button("play").onclick = () => {
       this.#setPlaying(!this.#playing);

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import time
+
 import numpy as np
 import pytest
 
 import dlvr
 from catalog_link import catalog_link
-from harness import pause_together
+from harness import pause_together, wait_for
 
 RAMP = np.linspace(0, 1, 16**3, dtype=np.float32).reshape(16, 16, 16)
 
@@ -44,6 +46,42 @@ def test_a_picture_that_never_tried_the_dead_holders_is_degraded(browser, start_
     saved = dlvr.Frame.load(browser.download("*.png"))
     assert saved.manifest["limited_by"] == {"cause": "failed_holders"}
     assert "final" not in browser.states and "have failed" in browser["why"].text
+
+
+def slow_cluster(start_cluster):
+    """Every holder has level 3, and even all of them are too slow for full detail."""
+    settings = "--set", "repair_grace_s=600", "--set", "region_copies=0,0,12"
+    cluster = start_cluster("--slowdown", "100:100", *settings, holders=12, gateways=1)
+    cluster.run("synth", "--dataset", "run", "--shape", 128, "--block", 32)
+    return cluster
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("frozen", [4, 9])
+def test_a_picture_that_frozen_holders_left_coarse_is_degraded_at_once(browser, start_cluster, frozen):
+    cluster = slow_cluster(start_cluster)
+    browser.driver.execute_cdp_cmd("Network.enable", {})
+    browser.driver.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/v1/status", "*/v1/frames"]})
+    opened(browser, cluster, limit_ms=2000)
+    pause_together(cluster.holders[:frozen])
+    time.sleep(0.5)  # A shorter silence may be a hiccup. They count as failed only after 2 s.
+    browser.run("tap.states = []; tap.changes = {limit_ms: 500}; arguments[0].click()", browser["from-x"])
+    wait_for(lambda: set(browser.states) - {"waiting", "preview"}, "the frame's end")
+    assert "final" not in browser.states and "limit" not in browser["why"].text
+
+
+@pytest.mark.timed
+def test_a_coarse_picture_is_degraded_while_failures_keep_it_so(browser, start_cluster):
+    cluster = slow_cluster(start_cluster)
+    browser.driver.execute_cdp_cmd("Network.enable", {})
+    browser.driver.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/v1/frames"]})  # So that it stays coarse.
+    opened(browser, cluster, limit_ms=2000)
+    pause_together(cluster.holders[:4])
+    wait_for(lambda: "4 of 12" in browser["holders-down"].text, "the holders to fail")
+    assert browser.states[-1] == "degraded" and "have failed" in browser["why"].text
+    for holder in cluster.holders[:4]:
+        holder.resume()
+    browser.wait_for_state("final")
 
 
 def test_a_frame_comes_from_another_gateway_if_the_first_lacks_the_catalog(browser, start_cluster):
