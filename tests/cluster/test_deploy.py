@@ -94,7 +94,7 @@ def test_a_list_of_hosts_makes_a_cluster_that_can_grow_and_be_renewed(site: Site
     site.keys("init", "--hosts", site.hosts, "--package", package)
     for number in range(3):
         calls = site.install(site.host(number))
-        assert {"apt-get install -y ./dlvr.deb", "systemctl disable --now etcd"} <= set(calls)
+        assert {"apt-get install -y --no-install-recommends ./dlvr.deb", "systemctl disable --now etcd"} <= set(calls)
         unit = site.folder / site.host(number) / "etc/systemd/system/dlvr@holder.service.d/dlvr-mounts.conf"
         assert f'RequiresMountsFor="{site.folder}/data/holder{number}"' in unit.read_text()
         assert f'[Service]\nReadWritePaths="{site.folder}/data/holder{number}"' in unit.read_text()

@@ -68,7 +68,7 @@ if has gateway && [ -f "$token" ] && [ "$(cat "$token")" != "$(cat gateway/keys/
 fi
 if [ -f dlvr.deb ]; then
   apt-get update
-  apt-get install -y ./dlvr.deb
+  apt-get install -y --no-install-recommends ./dlvr.deb
 fi
 if has catalog && ! dpkg -s etcd-server etcd-client >/dev/null 2>&1; then
   apt-get install -y etcd-server etcd-client
