@@ -1,4 +1,4 @@
-foreach(library IN ITEMS check_renames remember_syncs hang_syncs read_only)
+foreach(library IN ITEMS check_renames remember_syncs hang_syncs read_only other_file_system)
   add_library(${library} MODULE ${library}.cpp)
   set_target_properties(${library} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
   target_compile_options(${library} PRIVATE -fno-sanitize=all)

@@ -30,11 +30,12 @@ struct NodeConfig {
   struct Holder {
     std::vector<std::string> gateways;  // Their `advertise` addresses, to join through.
     int64_t cache_mb = 1024;
-    int64_t drawing_mb = 0;  // For the decoded bricks of the tasks that are under way. 0: no limit.
-    int64_t disk_mb = 0;     // 0: as much as the disk has room for.
-    bool part_time = false;  // It is often off, as at night.
-    double link_mbit = 0;    // The most traffic, each way. 0: no limit.
-    bool yields = true;      // Every other program on the machine gets a core first.
+    int64_t drawing_mb = 0;     // For the decoded bricks of the tasks that are under way. 0: no limit.
+    int64_t disk_mb = 0;        // 0: as much as the disk has room for.
+    bool part_time = false;     // It is often off, as at night.
+    double link_mbit = 0;       // The most traffic, each way. 0: no limit.
+    bool yields = true;         // Every other program on the machine gets a core first.
+    bool trusts_cache = false;  // It runs even where it cannot read its disk past the file system's cache.
   } holder;
 
   struct Gateway {
@@ -112,6 +113,7 @@ void for_each_key(Config& config, Visit visit) {
   visit("holder.part_time", config.holder.part_time);
   visit("holder.link_mbit", config.holder.link_mbit);
   visit("holder.yields", config.holder.yields);
+  visit("holder.trusts_cache", config.holder.trusts_cache);
   visit("gateway.http_listen", config.gateway.http_listen);
   visit("gateway.url", config.gateway.url);
   visit("gateway.tls_certificate", config.gateway.tls_certificate);

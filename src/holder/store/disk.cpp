@@ -15,6 +15,8 @@
 #include <system_error>
 #include <utility>
 
+#include "holder/store/file_system.h"
+
 namespace dlvr {
 namespace {
 
@@ -119,8 +121,9 @@ class PosixFile : public File {
 class DirectFile final : public PosixFile {
  public:
   DirectFile(SystemCalls& calls, int folder, const fs::path& path) : PosixFile(calls, folder, path, O_RDONLY) {
-    // Some file systems, such as eCryptfs, have no direct I/O.
-    if (::fcntl(descriptor(), F_SETFL, O_DIRECT) < 0) ::posix_fadvise(descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    // Some file systems, such as eCryptfs, have no direct I/O. The file is synced, so all its pages can be dropped.
+    if (::fcntl(descriptor(), F_SETFL, O_DIRECT) < 0 || may_read_page_cache(descriptor()))
+      ::posix_fadvise(descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   }
 
   bool read(uint64_t offset, std::span<std::byte> bytes) override {

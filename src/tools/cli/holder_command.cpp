@@ -6,6 +6,7 @@
 #include "holder/reducing/derive_service.h"
 #include "holder/reducing/peer_tiles.h"
 #include "holder/reducing/reduce_service.h"
+#include "holder/store/file_system.h"
 #include "holder/store/joiner.h"
 #include "holder/store/resting.h"
 #include "holder/store/service.h"
@@ -29,6 +30,7 @@ void keep_freed_memory() {
   enforcer.follow_changes();
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20,
                std::filesystem::path(config_file).replace_extension(".mounts")});
+  if (!node.config().holder.trusts_cache) require_direct_reads(node.config().data_dir);
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
   DeriveService deriving(
