@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import operator
+import shutil
 import signal
 import subprocess
 import time
@@ -13,10 +14,10 @@ import numpy as np
 
 from catalog_records import HOMES
 from harness import DLVR, Cluster, Node, StartCluster, etcdctl, wait_for
-from test_disks import files
+from test_disks import files, flip_bits
 from test_forgetful_catalog import only_these_run, restore
 from test_unheard_holders import NO_REPAIR, leave_copies_without_receipts
-from uploads import Noise, block_bytes_on, copies_on, is_saved, move_copies_off, status_of
+from uploads import Noise, block_bytes_on, copies_on, drain_as_far_as_it_goes, is_saved, move_copies_off, status_of
 
 
 def retire(cluster: Cluster, holder: Node) -> None:
@@ -88,6 +89,26 @@ def test_forgotten_blocks_keep_three_copies_when_a_group_leaves(start_cluster: S
     stored = {block_bytes_on(holder) for holder in cluster.holders if holder is not leaver}
     assert len(stored) == 1, "each of the three that are left must have every block"
     assert cluster.run("recover", check=False).returncode in (0, 3)
+    noise.wait_until_whole()
+
+
+def test_a_drain_relies_on_no_damaged_copy_of_a_forgotten_block(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", "--set", "scrub_period_s=100000000", holders=6)
+    only_these_run(cluster, cluster.holders[:3])
+    cluster.back_up(cluster.dir / "old.db")
+    noise = Noise(cluster, side=1).put_all()
+    leaver, heir = cluster.holders[0], cluster.holders[3]
+    for file in files([leaver], ".blocks"):  # As an earlier check of the drain leaves it.
+        shutil.copy(file, heir.dir / file.relative_to(leaver.dir))
+    flip_bits(files(cluster.holders[1:4], ".blocks"), start=4000, step=1 << 30)
+    only_these_run(cluster, cluster.holders)
+    start_from(cluster, cluster.dir / "old.db")
+    drain_as_far_as_it_goes(cluster, leaver)
+    for holder in cluster.holders[1:]:
+        assert holder.metrics()["dlvr_damaged_copies"] == (holder in cluster.holders[1:4])
+    leaver.wipe()
+    leaver.restart()
+    cluster.run("recover", check=False)
     noise.wait_until_whole()
 
 

@@ -12,6 +12,7 @@
 #include "common/protocol/evidence.pb.h"
 #include "gateway/access/retiring.h"
 #include "gateway/access/roll_call.h"
+#include "gateway/blocks/reading_back.h"
 #include "gateway/cluster/status.h"
 #include "gateway/repair/audit.h"
 #include "gateway/repair/copy_order.h"
@@ -129,9 +130,11 @@ struct Spread {
 };
 using Spreads = std::map<BlockId, Spread>;
 
-// Adds to `relied_on` the holders that stay and have some.
+using BlocksByHolder = std::map<HolderId, std::set<BlockId>>;
+
+// Adds to `relied_on` the holders that stay, with those that they list.
 Async<Spreads> find_spreads(Roster& roster, HolderId leaver, Geometry geometry, const std::vector<BlockKey>& copies,
-                            std::set<HolderId>& relied_on) {
+                            BlocksByHolder& relied_on) {
   Spreads spreads;
   wire::BlockSet all;
   for (const BlockKey& key : copies) {
@@ -148,7 +151,7 @@ Async<Spreads> find_spreads(Roster& roster, HolderId leaver, Geometry geometry, 
     for (auto& [block, spread] : spreads) {
       if (lacking.contains(block)) continue;
       spread.copies += other.draining || spread.groups.insert(other.group).second;
-      if (!other.draining) relied_on.insert(other.id());
+      if (!other.draining) relied_on[other.id()].insert(block);
     }
   };
   co_await for_each_index(others.size(), kHoldersAtOnce, ask);
@@ -197,7 +200,7 @@ struct Legacy {
   std::vector<BlockKey> copies;
   Geometry geometry;
   Spreads spreads;
-  std::set<HolderId> relied_on;
+  BlocksByHolder relied_on;
 };
 
 Async<> survey_legacy(Roster& roster, HolderId leaver, Legacy& legacy) {
@@ -231,9 +234,10 @@ Async<> hand_on(Context& context, const Roster::Member& leaver, Legacy& legacy, 
     if (wanted.empty() || Clock::now() >= until) continue;
     try {
       const std::set<BlockId> lacking = co_await hand_to(context, leaver.id(), heir.id, geometry, wanted, until);
-      legacy.relied_on.insert(heir.id);
       for (const BlockKey& key : wanted) {
-        if (!lacking.contains(key.block)) spreads[key.block].groups.insert(heir.group);
+        if (lacking.contains(key.block)) continue;
+        spreads[key.block].groups.insert(heir.group);
+        legacy.relied_on[heir.id].insert(key.block);
       }
     } catch (const Fault& fault) {
       problem = fault.what();
@@ -242,6 +246,25 @@ Async<> hand_on(Context& context, const Roster::Member& leaver, Legacy& legacy, 
   if (count_short(spreads) > 0 && Clock::now() < until) {
     throw Fault(FaultKind::unavailable, "no_heir", "no holder takes the copies that are on no record: " + problem);
   }
+}
+
+// A holder lists a damaged copy until it reads it. Then the next check hands the leaver's on.
+Async<size_t> count_unreadable(Roster& roster, const Legacy& legacy) {
+  const std::vector<std::pair<HolderId, std::set<BlockId>>> holders(legacy.relied_on.begin(), legacy.relied_on.end());
+  std::set<BlockId> unreadable;
+  const std::function read = [&](size_t n) -> Async<> {
+    for (auto key = legacy.copies.begin(); key != legacy.copies.end();) {
+      wire::BlockSet batch;
+      for (; key != legacy.copies.end() && std::cmp_less(batch.blocks_size(), blocks_for_each_call(legacy.geometry));
+           ++key) {
+        if (holders[n].second.contains(key->block)) add_key(batch, *key);
+      }
+      if (batch.blocks().empty()) continue;
+      unreadable.merge(co_await read_back(roster, holders[n].first, legacy.geometry, batch, kCallTimeout));
+    }
+  };
+  co_await for_each_index(holders.size(), kHoldersAtOnce, read);
+  co_return unreadable.size();
 }
 
 // Gives how many copies are left. Those that earlier calls have handed on take none of the time for work.
@@ -259,12 +282,21 @@ Async<size_t> hand_on_all(Context& context, const Roster::Member& leaver, std::v
   for (Legacy& legacy : legacies) {
     if (count_short(legacy.spreads) > 0 && Clock::now() < until) co_await hand_on(context, leaver, legacy, until);
   }
+  size_t left = 0;
+  // Once only, when all are handed on.
+  if (std::ranges::all_of(legacies, [](const Legacy& legacy) { return count_short(legacy.spreads) == 0; })) {
+    const std::function read = [&](size_t i) -> Async<> {
+      const size_t unreadable = co_await count_unreadable(context.roster, legacies[i]);
+      left += unreadable;
+    };
+    co_await for_each_index(legacies.size(), kTimestepsAtOnce, read);
+  }
   // A drain of one of those that began meanwhile may have listed its disk too early.
   co_await context.catalog.catch_up();
   const auto is_draining = [&](HolderId id) { return context.roster.find(id)->draining; };
-  size_t left = 0;
   for (const Legacy& legacy : legacies) {
-    left += std::ranges::any_of(legacy.relied_on, is_draining) ? legacy.copies.size() : count_short(legacy.spreads);
+    left += std::ranges::any_of(std::views::keys(legacy.relied_on), is_draining) ? legacy.copies.size()
+                                                                                 : count_short(legacy.spreads);
   }
   co_return left;
 }
