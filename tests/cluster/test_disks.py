@@ -144,7 +144,9 @@ def test_full_disks_refuse_uploads_and_keep_what_was_saved(start_cluster: StartC
         assert cluster.call("PUT", "/v1/datasets/rot", description).status < 300
         return [cluster.call("PUT", BLOCK_PATH.format(n), cut(values, n, 8)).status for n in range(len(BLOCKS))]
 
+    assert "FULL" not in cluster.run("status").stdout
     statuses = upload_all()
+    wait_for(lambda: "FULL: the disks of 3" in cluster.run("status").stdout, "the warning", 30)
     saved = [block for block, status in enumerate(statuses) if status < 300]
     assert len(saved) > len(BLOCKS) / 2
     assert {status for status in statuses if status >= 300} == {503}

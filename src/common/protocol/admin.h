@@ -41,9 +41,10 @@ struct HolderStatus {
   uint64_t copies = 0;  // On record.
   bool part_time = false;
   double grace_s = 0;  // How long it may be absent before its copies are made again.
+  bool full = false;   // It has used nearly all of its room.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HolderStatus, name, group, address, state, draining, revoked, speed,
-                                                usual_speed, free_bytes, used_bytes, copies, part_time, grace_s)
+                                                usual_speed, free_bytes, used_bytes, copies, part_time, grace_s, full)
 
 struct RepairStatus {
   std::string director;            // The gateway that directs repair. Empty between two.

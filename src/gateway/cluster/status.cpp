@@ -9,6 +9,14 @@
 namespace dlvr {
 namespace {
 
+bool is_full(const Roster::Member& member) {
+  constexpr double kLeastFreeShare = 0.05;
+  if (!member.room_bytes || member.draining || member.has_failed()) return false;
+  // Its room for blocks includes what its regions take.
+  const double room = static_cast<double>(*member.room_bytes);
+  return room <= kLeastFreeShare * (room + static_cast<double>(member.used_bytes - member.region_bytes));
+}
+
 // Of a holder's usual speed.
 constexpr double kSlowShare = 1.0 / 3;
 
@@ -134,7 +142,7 @@ Async<ClusterStatus> cluster_status(Context& context) {
     status.holders.push_back({link.name, link.group, link.address, state_of(member), member.draining, member.revoked,
                               link.load.speed(), member.speed(), member.room_bytes.value_or(0), member.used_bytes,
                               holdings.contains(id) ? holdings.at(id).copies : 0, member.is_part_time(),
-                              to_seconds(member.grace(context.grace_periods()))});
+                              to_seconds(member.grace(context.grace_periods())), is_full(member)});
   }
   co_await slice.yield_if_spent();
   co_return status;
@@ -150,6 +158,8 @@ void add_status_metrics(Context& context) {
                 [&] { return context.room.used_bytes(); });
   metrics.gauge("dlvr_catalog_limit_bytes", "The use at which uploads are refused.",
                 [&] { return context.room.limit_bytes(); });
+  metrics.gauge("dlvr_holders_full", "Holders that have used 95% of their room.",
+                [&] { return std::ranges::count_if(std::views::values(context.roster.members()), is_full); });
   watch_certificates(context);
   const auto own = std::make_shared<Shortage>();
   spawn(context.node.loop(), count_forever(context, own));

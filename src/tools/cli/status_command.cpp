@@ -4,8 +4,10 @@
 #include <cmath>
 #include <cstring>
 #include <future>
+#include <set>
 
 #include "common/base/fault.h"
+#include "common/base/ids.h"
 #include "common/net/credentials.h"
 #include "common/protocol/admin.h"
 #include "tools/cli/command.h"
@@ -101,6 +103,18 @@ void print_gateways(ClusterStatus& status, const Access& access) {
   }
 }
 
+void print_full_disks(const std::vector<HolderStatus>& holders) {
+  const auto full = std::ranges::count_if(holders, &HolderStatus::full);
+  if (full == 0) return;
+  std::set<std::string> groups_with_room;
+  for (const HolderStatus& holder : holders) {
+    if (!holder.full && !holder.draining && holder.state != "down") groups_with_room.insert(holder.group);
+  }
+  fmt::print(
+      "          FULL: the disks of {} have 5% of their room left, or less{}. Add holders, or delete a dataset\n", full,
+      groups_with_room.size() < kCopies ? ", so uploads and repair will stop" : "");
+}
+
 void print_certificates(const std::map<std::string, int64_t>& expiries) {
   if (expiries.empty()) return;
   const auto first = std::ranges::min_element(expiries, {}, [](const auto& entry) { return entry.second; });
@@ -168,7 +182,7 @@ void print_repair(const ClusterStatus& status) {
 void print_holders(std::vector<HolderStatus> holders, bool all, bool counted) {
   if (!all && holders.size() > kMaxHoldersShownUnasked) {
     std::erase_if(holders, [](const HolderStatus& holder) {
-      return (holder.state == "up" || (holder.state == "down" && holder.part_time)) && !holder.draining;
+      return (holder.state == "up" || (holder.state == "down" && holder.part_time)) && !holder.draining && !holder.full;
     });
   }
   if (holders.empty()) return;
@@ -179,6 +193,7 @@ void print_holders(std::vector<HolderStatus> holders, bool all, bool counted) {
   for (const HolderStatus& holder : holders) {
     fmt::print("{:<12} {:<8} {:<15} {:>10.1f} {:>10.1f} {:>8} {:>9.2f} {:>9.1f}\n", holder.name, holder.group,
                holder.state + (holder.draining    ? ", draining"
+                               : holder.full      ? ", full"
                                : holder.part_time ? ", part-time"
                                                   : ""),
                holder.speed / 1e6, holder.usual_speed / 1e6, counted ? std::to_string(holder.copies) : "?",
@@ -201,6 +216,7 @@ void show_status(const StatusOptions& options) {
     fmt::print("          {} are part-time, and {} of those down\n", part_time,
                std::ranges::count_if(status.holders, [](auto& one) { return one.part_time && one.state == "down"; }));
   }
+  print_full_disks(status.holders);
   print_repair(status);
   fmt::print("policy    {}\n", settings_in(status.policy));
   print_certificates(status.certificates_expire);
