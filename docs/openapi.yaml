@@ -173,6 +173,27 @@ paths:
           description: Any lines of progress, and then one whose dataset is the Dataset. A late refusal is the last line.
           content: {application/json: {}, application/x-ndjson: {}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets/{name}/copy:
+    post:
+      summary: Have the holders copy every saved block of another dataset into this new one (write rights)
+      parameters: [{$ref: "#/components/parameters/name"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [source]
+              additionalProperties: false
+              properties:
+                source: {type: string}
+                beside: {type: string}
+                progress: {type: boolean}
+      responses:
+        "200":
+          description: Any lines of progress, and then one whose dataset is the Dataset. A late refusal is the last line.
+          content: {application/json: {}, application/x-ndjson: {}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/datasets/{name}/timesteps:
     post:
       summary: Add timesteps at a dataset's end, unless it has them (write rights)
@@ -480,7 +501,7 @@ components:
           description: >-
             Among others. 400: bad_request, bad_dataset, bad_block, bad_seq, bad_http. 401: no_token, bad_token.
             403: no_rights, bad_origin. 404: no_route.
-            409: other_content, margins_differ, dataset_replaced, not_ready, not_recovered, outdated. 413: too_large.
+            409: other_content, margins_differ, margins_unchecked, dataset_replaced, not_ready, not_recovered, outdated. 413: too_large.
             429: too_many_frames, too_many_calls, too_many_bytes, too_many_blocks, too_many_streams,
             too_many_connections, too_many_unread_bytes, too_slow,
             gateway_full. 503: no_time, no_live_copy, recovering, unsettled, outcome_unknown,
@@ -543,6 +564,7 @@ components:
         transparent: {type: boolean, default: false}
         background: {$ref: "#/components/schemas/Triple"}
         full_detail: {type: boolean, default: false, description: Aim at level 0. It implies every_ray.}
+        unchecked_margins: {type: boolean, default: false, description: Draw a timestep of 0.4.0 or earlier whose margins have yet to be compared.}
         every_ray: {type: boolean, default: false, description: The final frame has a ray for each pixel.}
         allow_smaller: {type: boolean, default: false, description: A PNG may have one pixel for each ray.}
         changes:

@@ -23,7 +23,7 @@ from .projections import Projection
 from .quantities import units_of
 from .race import Race, backoff_for, complete_request, with_every_ray
 from .redrawing import check_if_recoloured
-from .reduction_call import ShareDone, call_derivation
+from .reduction_call import ShareDone, call_to_make
 from .reductions import Reductions
 from .series import as_stated, as_volumes, describe, describe_appended, require_chosen_grid_fits
 from .slices import Slice, level_for_plane, read_slice
@@ -305,7 +305,14 @@ class Client(Reductions):
         """
         listed = timesteps if isinstance(timesteps, str) else list(timesteps)
         request = {"expression": expression, "field": field, "units": units, "timesteps": listed}
-        return call_derivation(self._gateways, name, request, progress)
+        return call_to_make(self._gateways, name, "derive", request, progress)
+
+    def copy(self, source: str, name: str, *, beside: str = "", progress: bool | ShareDone = True) -> Json:
+        """Has the holders copy every saved block, bit for bit, into a new dataset. Returns its description.
+
+        The copy takes uploads and appends. The same call carries on after an interruption.
+        """
+        return call_to_make(self._gateways, name, "copy", {"source": source, "beside": beside}, progress)
 
     def move(self, name: str, *, beside: str) -> Json:
         """Moves a saved dataset to another's holders, in the background, as if it had been uploaded beside that."""

@@ -180,8 +180,8 @@ def _post_in_rounds(
                 raise
 
 
-def call_derivation(gateways: Gateways, name: str, request: Json, progress: bool | ShareDone) -> Json:
-    """Gives the derived dataset's description."""
+def call_to_make(gateways: Gateways, name: str, how: str, request: Json, progress: bool | ShareDone) -> Json:
+    """Has the holders make a dataset, and gives its description. `how` is "derive" or "copy"."""
     saved: Json = {}
     with _showing(name, progress) as show:
 
@@ -192,7 +192,7 @@ def call_derivation(gateways: Gateways, name: str, request: Json, progress: bool
             saved.update(line.get("dataset", {}))
             show(line.get("done", 1.0))
 
-        body, path = to_json(request | {"progress": True}).encode(), dataset_path(name) + "/derive"
+        body, path = to_json(request | {"progress": True}).encode(), f"{dataset_path(name)}/{how}"
         _post_in_rounds(gateways, path, body, take, lambda: len(saved))
     if not saved:
         raise Unreachable("the gateway's answer broke off")

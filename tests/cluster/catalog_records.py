@@ -8,13 +8,19 @@ import http.client
 import json
 import re
 import ssl
+import struct
+from collections.abc import Callable
 from pathlib import Path
+
+import xxhash
 
 from harness import Cluster, Node, etcdctl, wait_for
 from node_protocol import field
 
 HOMES, SUMMARIES = "dlvr/1/live/homes/", "dlvr/1/stored/summaries/"
 RECOVERING, LOST = "dlvr/1/live/directory/recovering", "dlvr/1/live/directory/lost"
+DATASETS = "dlvr/1/live/directory/dataset/"
+CHECKSUM_TAG = b"\xf9\xff\xff\xff\x00"
 LOST_TOKENS = "dlvr/1/live/directory/lost-token/"
 
 
@@ -33,6 +39,14 @@ def put(member: Node, key: str, value: bytes) -> None:
     with contextlib.closing(http.client.HTTPSConnection(member.config["listen"], context=tls)) as connection:
         connection.request("POST", "/v3/kv/put", json.dumps(body))
         assert connection.getresponse().status == 200
+
+
+def rewrite(member: Node, prefix: str, change: Callable[[bytes], bytes]) -> None:
+    """Changes the records under the prefix, and gives them their checksums."""
+    for key, stored in records(member, prefix).items():
+        value = change(stored[:-8].removesuffix(CHECKSUM_TAG))
+        checksum = xxhash.xxh3_64_intdigest(value, xxhash.xxh3_64_intdigest(key.encode()))
+        put(member, key, value + CHECKSUM_TAG + struct.pack("<Q", checksum))
 
 
 def has_started(member: Node) -> bool:

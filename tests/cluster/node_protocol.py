@@ -27,21 +27,36 @@ def _varint(data: bytes, at: int) -> tuple[int, int]:
             return value, at
 
 
+def _field_at(message: bytes, at: int) -> tuple[int, int, int]:
+    """Its number, and where its bytes start and end."""
+    key, at = _varint(message, at)
+    if key & 7 == 0:
+        size = _varint(message, at)[1] - at
+    elif key & 7 == 2:
+        size, at = _varint(message, at)
+    else:
+        size = 8 if key & 7 == 1 else 4
+    return key >> 3, at, at + size
+
+
 def field(message: bytes, number: int) -> bytes:
     """The bytes of a protobuf message's first field with this number. Empty if it has none."""
     at = 0
     while at < len(message):
-        key, at = _varint(message, at)
-        if key & 7 == 0:
-            size = _varint(message, at)[1] - at
-        elif key & 7 == 2:
-            size, at = _varint(message, at)
-        else:
-            size = 8 if key & 7 == 1 else 4
-        if key >> 3 == number:
-            return message[at : at + size]
-        at += size
+        key, start, at = _field_at(message, at)
+        if key == number:
+            return message[start:at]
     return b""
+
+
+def without(message: bytes, number: int) -> bytes:
+    """The protobuf message, less its fields with this number."""
+    kept, at = b"", 0
+    while at < len(message):
+        key, _, end = _field_at(message, at)
+        kept += b"" if key == number else message[at:end]
+        at = end
+    return kept
 
 
 def connect(to: Node, keys_of: Node | None, version: str = "dlvr/5") -> ssl.SSLSocket:

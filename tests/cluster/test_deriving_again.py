@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 
 import dlvr
+from catalog_records import DATASETS, rewrite
 from harness import pause_together, wait_for
+from node_protocol import without
 
 VALUES = np.random.default_rng(1).random((48, 48, 48), "f4")
 
@@ -22,6 +24,16 @@ def client(cluster):
     client = dlvr.Client.local(cluster.dir)
     client.upload("rho", VALUES, block=16)
     return client
+
+
+def as_if_0_4_0_had_derived(cluster, name, expression, source):
+    """Rewrites fields 14 to 16 of its record: the expression, the input's id, and the version of the arithmetic."""
+    source_id = int(cluster.call("GET", f"/v1/datasets/{source}").json()["id"], 16).to_bytes(8, "little")
+    derived = bytes([14 << 3 | 2, len(expression)]) + expression.encode() + bytes([15 << 3 | 1]) + source_id
+    cluster.gateways[0].kill()
+    rewrite(cluster.catalog[0], DATASETS + name, lambda record: without(without(record, 15), 16) + derived)
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
 
 
 def test_a_repeat_restores_blocks_that_have_lost_all_their_copies(cluster, client):
@@ -50,14 +62,24 @@ def test_a_derived_dataset_has_only_its_expressions_values(cluster, client):
     np.testing.assert_array_equal(client.voxels("twice", timestep=1), 2 * (1 + VALUES))
 
 
+def test_what_an_earlier_release_derived_takes_only_its_recorded_bytes(cluster, client):
+    client.append("rho", VALUES, first_timestep=1)
+    client.derive("twice", "2 * rho", timesteps=[0])
+    as_if_0_4_0_had_derived(cluster, "twice", "2 * rho", "rho")
+    own, other = (2 * VALUES[:24, :24, :24]).tobytes(), np.full((24, 24, 24), 7, "f4").tobytes()
+    for step, body, status in (1, other, 409), (1, own, 409), (0, other, 409), (0, own, 200):
+        assert cluster.call("PUT", f"/v1/datasets/twice/timesteps/{step}/blocks/0", body).status == status
+    assert cluster.call("POST", "/v1/datasets/twice/timesteps", {"first_timestep": 2}).status == 409
+    client.derive("twice", "2 * rho")
+    np.testing.assert_array_equal(client.voxels("twice", timestep=1), 2 * VALUES)
+
+
 def test_lost_blocks_are_not_restored_with_other_bits_than_an_earlier_release_gave_them(cluster, client):
     ones, path = np.ones((16, 16, 16), "f4"), "/v1/datasets/ten"
     client.upload("one", ones, block=16)
-    derived = {"expression": "10**one", "inputs": [cluster.call("GET", "/v1/datasets/one").json()["id"]]}
-    cluster.call(
-        "PUT", path, {"shape": ones.shape, "block": 16, "timesteps": 1, "beside": "one", "field": "10**one", **derived}
-    )
+    cluster.call("PUT", path, {"shape": ones.shape, "block": 16, "timesteps": 1, "beside": "one", "field": "10**one"})
     assert cluster.call("PUT", f"{path}/timesteps/0/blocks/0", np.nextafter(10 * ones, ones).tobytes()).status < 300
+    as_if_0_4_0_had_derived(cluster, "ten", "10**one", "one")
     for holder in cluster.holders:
         holder.wipe()
     for holder in cluster.holders:

@@ -5,18 +5,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from catalog_records import HOMES, lose_catalog, put, records
-from harness import Answer, Cluster, StartCluster, wait_for
-from node_protocol import field
+from catalog_records import DATASETS, HOMES, lose_catalog, records, rewrite
+from harness import Answer, Cluster, StartCluster, manifest_of, wait_for
+from node_protocol import field, without
 from test_cuts_and_surfaces import violations
-from test_incomplete_backups import checksum
-from uploads import Noise, is_saved
+from uploads import MARGIN, Noise, is_saved
 
 SEAMS = 4  # A field of record::ReplicasPage.
-
-
-class Seam(Exception):
-    """A timestep whose margins disagree is drawn."""
+ROUNDED_TIMESTEPS = 31  # Of record::Dataset.
 
 
 def frame_of(noise: Noise, gateway: int = 0, **changes: object) -> Answer:
@@ -77,10 +73,7 @@ def pages_are_summed(cluster: Cluster) -> bool:
 def forget_sums(cluster: Cluster) -> None:
     """Leaves the pages as 0.4.0 writes them, and the gateway down."""
     cluster.gateways[0].kill()
-    for key, page in records(cluster.catalog[0], HOMES).items():
-        sums = field(page, SEAMS)
-        bare = page[: -len(checksum(b""))].removesuffix(bytes([SEAMS << 3 | 2, len(sums)]) + sums)
-        put(cluster.catalog[0], key, bare + checksum(key.encode(), bare))
+    rewrite(cluster.catalog[0], HOMES, lambda page: without(page, SEAMS))
     assert not any(field(page, SEAMS) for page in records(cluster.catalog[0], HOMES).values())
 
 
@@ -92,19 +85,20 @@ def test_the_margins_of_an_older_releases_timesteps_are_compared(start_cluster: 
     forget_sums(cluster)
     cluster.holders[0].kill()
     cluster.gateways[0].restart()
-    wait_for(lambda: "timestep 0 of pure" in cluster.gateways[0].log.read_text(), "the sums, from the other two")
+    wait_for(
+        lambda: sum(field(page, SEAMS) != b"" for page in records(cluster.catalog[0], HOMES).values()) == 2,
+        "the sums, from the other two",
+    )
     cluster.holders[0].restart()
     cluster.wait_until_serving()
     assert all(is_saved(new.put(block)) for block in new.blocks[1:])
 
-    wait_for(lambda: frame_of(new).status != 200, "the mixture to be noticed")
     assert_refused(frame_of(new))
     assert pages_are_summed(cluster)
     assert_right(cluster, frame_of(pure))
     old.assert_reads_back([0])
 
 
-@pytest.mark.xfail(strict=True, raises=Seam, reason="it is drawn unchecked until each of its blocks has been read")
 def test_an_older_releases_mixture_is_refused_from_the_start(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "region_copies=0,0,0", "--set", "cluster_edge=1", holders=9)
     rivals = Noise(cluster, seed=1), Noise(cluster, seed=2)
@@ -115,5 +109,41 @@ def test_an_older_releases_mixture_is_refused_from_the_start(start_cluster: Star
         holder.kill()
     cluster.gateways[0].restart()
     wait_for(lambda: rivals[0].get(0).status == 503, "the gateway")
-    if frame_of(rivals[0]).status == 200:
-        raise Seam
+    refusal = frame_of(rivals[0])
+    assert refusal.status == 409 and refusal.json()["reason"] == "margins_unchecked"
+    accepted = frame_of(rivals[0], unchecked_margins=True, full_detail=False)
+    assert manifest_of(accepted.body)["request"]["unchecked_margins"]
+    away[0].restart()
+    wait_for(lambda: rivals[0].get(0).status == 200, "the holder")
+    assert_refused(frame_of(rivals[0]))
+    assert_refused(frame_of(rivals[0], unchecked_margins=True))
+
+
+def put_with_a_rounded_margin(noise: Noise, timestep: int) -> None:
+    """One voxel of the first block's margin is one step of float32 off."""
+    for block in noise.blocks:
+        body = np.frombuffer(noise.cut(block, MARGIN), "u4").copy()
+        body[noise.block] += block == 0
+        path = noise.path(block).replace("timesteps/0", f"timesteps/{timestep}")
+        assert is_saved(noise.cluster.call("PUT", path, body.tobytes()).status)
+
+
+def test_only_an_older_releases_timesteps_may_have_rounded_margins(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", holders=3)
+    old = Noise(cluster, side=2, name="old")
+    put_with_a_rounded_margin(old, 0)
+    assert_refused(frame_of(old))
+
+    cluster.gateways[0].kill()
+    rewrite(cluster.catalog[0], DATASETS, lambda record: without(record, ROUNDED_TIMESTEPS))
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+    assert_right(cluster, frame_of(old))
+    assert cluster.call("POST", "/v1/datasets/old/timesteps", {"first_timestep": 1}).status == 200
+    put_with_a_rounded_margin(old, 1)
+    cluster.run("dataset copy", "old", "twin")
+    lose_catalog(cluster, restart_holders=True)
+    cluster.run("recover")
+    for name in "old", "twin":
+        assert_right(cluster, frame_of(old, dataset=name))
+        assert_refused(frame_of(old, dataset=name, timestep=1))

@@ -72,8 +72,8 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     assert cluster.call("GET", "/v1/datasets", token=(tmp_path / "revoked.token").read_text()).status == 401
     assert ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "recall/format"), "which stops that release's gateways"
     expect_all_blocks(cluster, values)
-    wait_for(lambda: "margins of timestep 0 of whole" in cluster.gateways[0].log.read_text(), "its margins' sums")
     expect_true_frame(cluster, token, level=0)
+    wait_for(lambda: "examined timestep 0 of partial" in cluster.gateways[0].log.read_text(), "its blocks' hashes")
     if release not in WITHOUT_DRAINS:
         cluster.run("drain", DRAINING)
         wait_for(lambda: DRAINED in cluster.revoked(), "the earlier drain to be made final")

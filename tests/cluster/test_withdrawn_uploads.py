@@ -4,18 +4,19 @@ from __future__ import annotations
 
 import http.server
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from catalog_records import lose_catalog
-from harness import Cluster, Node, StartCluster, dlvr, wait_for
+from harness import Cluster, Node, StartCluster, dlvr, pause_together, wait_for
 from node_protocol import call, field
 from test_forgetful_catalog import only_these_run
 from test_recovery import await_recovery, write_off
 from test_unheard_holders import NO_REPAIR
-from uploads import Noise
+from uploads import Noise, block_bytes_on
 
 
 def restart_without(cluster: Cluster, absent: list[Node]) -> None:
@@ -50,6 +51,27 @@ def test_a_restart_saves_no_upload_that_had_too_few_holders(start_cluster: Start
     assert noise.get(0).status == 404
     only_these_run(cluster, cluster.holders)
     Noise(cluster, side=1, seed=2).put_all().assert_reads_back()
+
+
+def test_an_unconfirmed_upload_that_nothing_marks_is_ready_only_on_three_holders(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    noise, (first, *others) = Noise(cluster, side=1), cluster.holders
+    pause_together(others)
+    with ThreadPoolExecutor() as threads:
+        status = threads.submit(noise.put, 0)
+        wait_for(lambda: block_bytes_on(first), "its first copy", pause_s=0.005)
+        cluster.gateways[0].kill()
+    assert status.result() == 0
+    restart_without(cluster, others)
+    assert cluster.call("GET", "/v1/datasets/noise").json()["ready"] == []
+    assert cluster.call("GET", "/v1/datasets/noise/timesteps/0").json()["saved"] == []
+    assert noise.frame().json()["reason"] == "not_ready"
+    noise.assert_reads_back()
+
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").json()["ready"] == [0], "repair")
+    assert len(noise.holders(0)) == 3
+    wait_for(noise.draws_whole, "a frame")
 
 
 def test_the_same_bytes_count_once_they_are_saved_though_no_receipt_is_left(start_cluster: StartCluster) -> None:

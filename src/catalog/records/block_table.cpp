@@ -20,6 +20,8 @@ bool overwrite(std::shared_ptr<Paged<T>>& whole, uint32_t page_number, const std
   return true;
 }
 
+bool is_hash(const VoxelHash& hash) { return hash != kNoVoxelHash; }
+
 Replicas filled(Replicas replicas) {
   std::ranges::replace(replicas, kNoHolder, replicas[0]);
   return replicas;
@@ -40,10 +42,10 @@ std::shared_ptr<const std::vector<Replicas>> BlockTable::shared_replicas() const
   return {replicas_, &replicas_->whole()};
 }
 
-bool BlockTable::has_seams() const {
+bool BlockTable::has_seams(Margins margins) const {
   SeamSums all;
   for (const auto& [number, seams] : *page_seams_) all += seams;
-  return shows_seams(geometry_, all);
+  return shows_seams(geometry_, all, margins);
 }
 
 std::vector<uint32_t> BlockTable::unsummed_pages() const {
@@ -71,12 +73,20 @@ void BlockTable::merge(uint32_t page_number, const std::string& bytes, Revision 
       std::ranges::count_if(page.replicas, is_saved) - std::ranges::count_if(replicas_->page(page_number), is_saved);
   vacant_count_ += std::ranges::count_if(page.replicas, has_vacancy) -
                    std::ranges::count_if(replicas_->page(page_number), has_vacancy);
-  if (overwrite(fingerprints_, page_number, page.fingerprints) && is_complete()) {
+  if (overwrite(fingerprints_, page_number, page.fingerprints) && saved_count_ == replicas_->size()) {
     content_ = content_of(fingerprints_->whole());
   }
   overwrite(replicas_, page_number, page.replicas);
   if (!hashes_->page(page_number).empty()) page.hashes.resize(page.replicas.size());
+  hashed_count_ +=
+      std::ranges::count_if(page.hashes, is_hash) - std::ranges::count_if(hashes_->page(page_number), is_hash);
   overwrite(hashes_, page_number, page.hashes);
+  if (!page.unproven.empty() || !unproven_->empty()) {
+    std::set<BlockId>& unproven = own(unproven_);
+    const BlockId first = page_number * kPageBlocks;
+    unproven.erase(unproven.lower_bound(first), unproven.lower_bound(first + kPageBlocks));
+    for (const uint32_t slot : page.unproven) unproven.insert(first + slot);
+  }
   if (!is_complete() || !has_vacancies()) {
     without_vacancies_.reset();
   } else if (without_vacancies_) {

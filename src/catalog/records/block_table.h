@@ -39,11 +39,15 @@ class BlockTable {
 
   BlockId saved_count() const { return saved_count_; }
   bool has_vacancies() const { return vacant_count_ > 0; }
-  bool is_complete() const { return saved_count_ == replicas_->size(); }
+  bool lacks_hashes() const { return hashed_count_ < saved_count_; }
+  // See ReplicasPage. Users are not told that such a block is saved.
+  bool is_unproven(BlockId block) const { return unproven_->contains(block); }
+  BlockId proven_count() const { return saved_count_ - static_cast<BlockId>(unproven_->size()); }
+  bool is_complete() const { return proven_count() == replicas_->size(); }
   // See content_of(). Only once it is complete.
   Fingerprint content() const { return content_; }
   // Whether it is complete, and its blocks' margins are not their neighbours' voxels.
-  bool has_seams() const;
+  bool has_seams(Margins margins) const;
   // Those with blocks that lack their SeamSums, if it is complete. has_seams() is false while there are any.
   std::vector<uint32_t> unsummed_pages() const;
   // Of the newest page.
@@ -70,7 +74,8 @@ class BlockTable {
   std::shared_ptr<std::vector<Replicas>> without_vacancies_;  // While it is complete, and has some.
   std::shared_ptr<PageRevisions> page_revisions_ = std::make_shared<PageRevisions>();
   std::shared_ptr<PageSeams> page_seams_ = std::make_shared<PageSeams>();
-  BlockId saved_count_ = 0, vacant_count_ = 0;
+  std::shared_ptr<std::set<BlockId>> unproven_ = std::make_shared<std::set<BlockId>>();
+  BlockId saved_count_ = 0, vacant_count_ = 0, hashed_count_ = 0;
   Fingerprint content_ = 0;
   Revision revision_ = 0;
 };

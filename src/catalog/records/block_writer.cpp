@@ -226,8 +226,7 @@ Async<bool> BlockWriter::try_commit(const DatasetEntry& dataset, TimestepKey tim
     auto& [page, summaries] = draft;
     const std::string replicas_key = keys::of(keys::kReplicas, keys::Page{timestep, number});
     const std::string summaries_key = keys::of(keys::kSummaries, keys::Page{timestep, number});
-    const ReplicasPage stored = stored_page(number);
-    if (page.replicas == stored.replicas && page.seams == stored.seams) continue;
+    if (page == stored_page(number)) continue;
     txn.unchanged.emplace_back(replicas_key, found[replicas_key].revision);
     txn.puts.push_back({replicas_key, page.encode()});
     if (summaries.empty()) continue;

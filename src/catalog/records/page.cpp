@@ -4,6 +4,15 @@
 #include <cstring>
 
 namespace dlvr {
+namespace {
+
+void add_hash(const BlockChange& change, ReplicasPage& page) {
+  if (change.hash == kNoVoxelHash) return;
+  page.hashes.resize(page.replicas.size());
+  if (VoxelHash& hash = page.hashes[change.block % kPageBlocks]; hash == kNoVoxelHash) hash = change.hash;
+}
+
+}  // namespace
 
 bool is_fenced(const BlockChange& change, const record::Fence& fence) {
   return std::ranges::any_of(change.replicas, [&](HolderId holder) {
@@ -35,6 +44,7 @@ ReplicasPage ReplicasPage::decode(const std::string& bytes, BlockId size) {
     std::memcpy(page.hashes.data(), record.hashes().data(), record.hashes().size());
   }
   page.seams = from_wire(record.seams());
+  page.unproven = {record.unproven().begin(), record.unproven().end()};
   std::ranges::copy(record.fingerprints(), page.fingerprints.begin());
   for (int i = 0; i < record.replicas_size(); ++i) page.replicas[i / kCopies][i % kCopies] = record.replicas(i);
   return page;
@@ -46,6 +56,7 @@ std::string ReplicasPage::encode() const {
   for (const Replicas& triple : replicas) record.mutable_replicas()->Add(triple.begin(), triple.end());
   for (const VoxelHash& hash : hashes) record.mutable_hashes()->append(hash.data(), hash.size());
   if (seams.blocks > 0) *record.mutable_seams() = to_wire(seams);
+  record.mutable_unproven()->Add(unproven.begin(), unproven.end());
   return record.SerializeAsString();
 }
 
@@ -58,6 +69,11 @@ ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, bool 
     if (page.seams.blocks < page.replicas.size()) page.seams = change.seams;
     return ChangeOutcome::done;
   }
+  if (change.adds_hash) {
+    if (!is_saved(replicas) || page.fingerprints[slot] != change.fingerprint) return ChangeOutcome::conflict;
+    add_hash(change, page);
+    return ChangeOutcome::done;
+  }
   if (is_saved(replicas)) {
     if (page.fingerprints[slot] != change.fingerprint) return ChangeOutcome::conflict;
     if (change.summary || replicas == change.replicas) return ChangeOutcome::done;
@@ -67,11 +83,10 @@ ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, bool 
   if (is_fenced(change, fence)) return ChangeOutcome::fenced;
   replicas = change.replicas;
   page.fingerprints[slot] = change.fingerprint;
-  if (change.summary && change.hash != kNoVoxelHash) {
-    page.hashes.resize(page.replicas.size());
-    page.hashes[slot] = change.hash;
-  }
+  if (change.is_unproven) page.unproven.insert(slot);
+  if (!has_vacancy(replicas)) page.unproven.erase(slot);
   if (change.summary) {
+    add_hash(change, page);
     page.seams += change.seams;
     summaries.resize(page.replicas.size() * sizeof(Summary));
     std::memcpy(summaries.data() + slot * sizeof(Summary), &*change.summary, sizeof(Summary));

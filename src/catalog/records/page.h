@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,11 +34,15 @@ struct ReplicasPage {
   // The empty string is a page with nothing saved. Throws a Fault on a record of another size.
   static ReplicasPage decode(const std::string& bytes, BlockId size);
   std::string encode() const;
+  bool operator==(const ReplicasPage&) const = default;
 
   std::vector<Fingerprint> fingerprints;
   std::vector<Replicas> replicas;
   std::vector<VoxelHash> hashes;  // Empty if no block has one.
   SeamSums seams;
+  // The places in this page of blocks that a recovery found with neither a receipt nor three copies. Their uploads may
+  // never have been confirmed, so their timestep is not ready until repair has given them three.
+  std::set<uint32_t> unproven;
 };
 
 // Saves a block, or moves a saved one.
@@ -53,6 +58,8 @@ struct BlockChange {
   VoxelHash hash{};                // To save it.
   SeamSums seams;                  // Likewise.
   bool sums_page = false;          // It only gives the block's page `seams`, which are over all the page's blocks.
+  bool adds_hash = false;          // It only gives `hash` to the saved block, if that has none.
+  bool is_unproven = false;        // To save it: no holder has a receipt.
 };
 
 enum class ChangeOutcome {

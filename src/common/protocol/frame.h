@@ -24,6 +24,8 @@ struct FrameRequest {
   bool full_detail = false;    // Aim at level 0 whatever the load, using only time that interactive frames leave.
   bool every_ray = false;      // The final frame has a ray for each pixel.
   bool allow_smaller = false;  // A PNG may have one pixel for each ray.
+  // Draws a timestep of 0.4.0 or earlier even if its margins have yet to be compared.
+  bool unchecked_margins = false;
   // JSON: the camera and the transfer function as they were given, where that was not in full. Empty if both were.
   std::string shorthand;
   // Identifies the timestep's voxels, with any that colour it, and where they lie. Empty in the frames of 0.2.0.

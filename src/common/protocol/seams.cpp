@@ -11,8 +11,7 @@
 namespace dlvr {
 namespace {
 
-// An uploader that computes its volume piece by piece may round a shared voxel otherwise in each. This is the root
-// mean square that passes, in steps of float32.
+// The root mean square by which rounded margins may differ, in steps of float32.
 constexpr double kRoundingSteps = 4;
 
 // Its place among all floats, so that faint values count as much as bright ones. All kinds of "no data" are alike.
@@ -36,6 +35,8 @@ void add_shared(const Voxels& own, const IndexBox& other, uint64_t pair, bool is
         const uint64_t steps = is_lower ? steps_from_zero(value) : -steps_from_zero(value);
         const uint64_t signs = scramble(counter++);
         for (size_t n = 0; n < seams.sums.size(); ++n) seams.sums[n] += (2 * (signs >> n & 1) - 1) * steps;
+        const uint64_t hash = scramble(signs + steps_from_zero(value));
+        seams.digest += is_lower ? hash : -hash;
       }
     }
   }
@@ -55,6 +56,7 @@ double shared_voxels(const Geometry& geometry) {
 SeamSums& SeamSums::operator+=(const SeamSums& other) {
   for (size_t n = 0; n < sums.size(); ++n) sums[n] += other.sums[n];
   blocks += other.blocks;
+  digest += other.digest;
   return *this;
 }
 
@@ -73,23 +75,25 @@ SeamSums seam_sums(const Geometry& geometry, BlockId block, const BlockLevels& l
   return seams;
 }
 
-bool shows_seams(const Geometry& geometry, const SeamSums& all) {
+bool shows_seams(const Geometry& geometry, const SeamSums& all, Margins margins) {
+  if (all.blocks != geometry.block_count()) return false;
+  if (margins == Margins::exact && all.digest != 0) return true;
   double mean_square = 0;
   for (const uint64_t sum : all.sums)
     mean_square += std::pow(static_cast<double>(static_cast<int64_t>(sum)), 2) / static_cast<double>(all.sums.size());
-  return all.blocks == geometry.block_count() &&
-         mean_square > kRoundingSteps * kRoundingSteps * shared_voxels(geometry);
+  return mean_square > kRoundingSteps * kRoundingSteps * shared_voxels(geometry);
 }
 
 wire::SeamSums to_wire(const SeamSums& seams) {
   wire::SeamSums message;
   message.mutable_sums()->Add(seams.sums.begin(), seams.sums.end());
   message.set_blocks(seams.blocks);
+  message.set_digest(seams.digest);
   return message;
 }
 
 SeamSums from_wire(const wire::SeamSums& message) {
-  SeamSums seams{.blocks = message.blocks()};
+  SeamSums seams{.blocks = message.blocks(), .digest = message.digest()};
   if (seams.blocks == 0) return seams;
   require_wire(message.sums_size() == std::ssize(seams.sums), "sums of seams");
   std::ranges::copy(message.sums(), seams.sums.begin());

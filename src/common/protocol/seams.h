@@ -1,7 +1,11 @@
 // Tells whether the blocks of a timestep agree on the voxels that they share, without bringing any two together.
 //
-// Each block sums those voxels with random signs, and its neighbours use the opposite ones. So over a whole timestep
-// all that agrees cancels, and each sum ends up about as large as the root of the squared differences.
+// Each block adds up a hash of each such voxel, and its neighbours subtract theirs. So over a whole timestep the digest
+// is zero only if they all agree.
+//
+// Releases up to 0.5.0 let margins differ by rounding, and their timesteps are still judged that way. For those, each
+// block also sums the voxels with random signs, and its neighbours use the opposite ones. Each sum ends up about as
+// large as the root of the squared differences.
 #pragma once
 
 #include <array>
@@ -20,12 +24,15 @@ struct SeamSums {
 
   std::array<uint64_t, 4> sums{};  // In steps of float32, modulo 2^64.
   BlockId blocks = 0;              // That are summed. Those that 0.4.0 or earlier recorded are not.
+  uint64_t digest = 0;             // It lacks the blocks that 0.5.0 or earlier recorded.
 };
+
+enum class Margins { exact, rounded };
 
 SeamSums seam_sums(const Geometry& geometry, BlockId block, const BlockLevels& levels);
 
-// Whether they differ by more than rounding. False unless every block is summed.
-bool shows_seams(const Geometry& geometry, const SeamSums& all);
+// False unless every block is summed.
+bool shows_seams(const Geometry& geometry, const SeamSums& all, Margins margins);
 
 wire::SeamSums to_wire(const SeamSums& seams);
 // An empty message sums no blocks. Throws a Fault if it is malformed.

@@ -21,11 +21,12 @@ std::vector<float> noise(unsigned seed) {
   return values;
 }
 
-bool has_seams(const std::vector<float>& most, BlockId odd_block, const std::vector<float>& odd) {
+bool has_seams(const std::vector<float>& most, BlockId odd_block, const std::vector<float>& odd,
+               Margins margins = Margins::rounded) {
   SeamSums all;
   for (BlockId block = 0; block < kGeometry.block_count(); ++block)
     all += seam_sums(kGeometry, block, cut_levels(kGeometry, block, kWhole, block == odd_block ? odd : most));
-  return shows_seams(kGeometry, all);
+  return shows_seams(kGeometry, all, margins);
 }
 
 TEST(Seams, AnyBlockOfAnotherVolumeShows) {
@@ -58,13 +59,33 @@ TEST(Seams, RoundingAndOtherSpellingsOfZeroOrNoDataAreNone) {
   EXPECT_FALSE(has_seams(most, 0, odd));
 }
 
+TEST(Seams, ExactMarginsShowOneStepInAnyTwoVoxels) {
+  std::vector<float> most = noise(1), odd = most;
+  most[16] = 0.0F, odd[16] = -0.0F;
+  most[15] = NAN, odd[15] = -INFINITY;
+  EXPECT_FALSE(has_seams(most, 0, odd, Margins::exact));
+  // Two equal differences often cancel in the sums.
+  for (int n = 0; n < 64; ++n) {
+    odd = most;
+    for (const int z : {1 + n / 16, 9}) {
+      float& value = odd[kWhole.offset({16, n % 16, z})];
+      value = std::nextafter(value, INFINITY);
+    }
+    EXPECT_TRUE(has_seams(most, 0, odd, Margins::exact));
+    EXPECT_FALSE(has_seams(most, 0, odd, Margins::rounded));
+  }
+}
+
 TEST(Seams, SomeBlocksAloneShowNone) {
-  EXPECT_FALSE(shows_seams(kGeometry, seam_sums(kGeometry, 0, cut_levels(kGeometry, 0, kWhole, noise(1)))));
+  EXPECT_FALSE(
+      shows_seams(kGeometry, seam_sums(kGeometry, 0, cut_levels(kGeometry, 0, kWhole, noise(1))), Margins::exact));
 }
 
 // The catalog keeps the sums of a timestep that is half saved.
 TEST(Seams, TheSumsNeverChange) {
-  EXPECT_EQ(seam_sums(kGeometry, 13, cut_levels(kGeometry, 13, kWhole, noise(1))).sums[3], 115992205312U);
+  const SeamSums seams = seam_sums(kGeometry, 13, cut_levels(kGeometry, 13, kWhole, noise(1)));
+  EXPECT_EQ(seams.sums[3], 115992205312U);
+  EXPECT_EQ(seams.digest, 5100845402622565807U);
 }
 
 }  // namespace

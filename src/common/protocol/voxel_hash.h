@@ -12,7 +12,7 @@ namespace dlvr {
 
 // The first half of the SHA-256 of a block's four levels as floats, finest first.
 using VoxelHash = std::array<char, 16>;
-// Of a block that was derived, recovered, or saved by an earlier release.
+// Of a block that an earlier release saved, or that a recovery found on one holder, until two have read it.
 constexpr VoxelHash kNoVoxelHash{};
 
 // Empty bytes are kNoVoxelHash. Throws a Fault on any other wrong size.

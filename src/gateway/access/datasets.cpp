@@ -94,6 +94,10 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
     const int edge = configured > 0 ? configured : automatic_cluster_edge(description.geometry, holders);
     // A new id each time: an earlier attempt may have worked, and been deleted since.
     DatasetEntry dataset{description, random_id(), edge};
+    if (const DatasetPtr source = directory.find(description.copied_from)) {
+      dataset.cluster_edge = source->cluster_edge;
+      dataset.appended = std::min(source->appended, description.timesteps - 1);  // A load may describe it without them.
+    }
     if (!description.beside.empty())
       dataset.cluster_edge = put_beside(description.beside, directory, dataset)->cluster_edge;
     put(dataset, directory, txn);

@@ -14,6 +14,7 @@
 #include "gateway/access/tokens.h"
 #include "gateway/blocks/box_reading.h"
 #include "gateway/blocks/bulk_threads.h"
+#include "gateway/blocks/derived_datasets.h"
 #include "gateway/blocks/direct_ingest.h"
 #include "gateway/blocks/reading.h"
 #include "gateway/blocks/reading_back.h"
@@ -24,9 +25,11 @@
 #include "gateway/cluster/status.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recovery.h"
+#include "gateway/reduce/copying.h"
 #include "gateway/reduce/deriving.h"
 #include "gateway/reduce/reducing.h"
 #include "gateway/repair/absence_recorder.h"
+#include "gateway/repair/block_examiner.h"
 #include "gateway/repair/director.h"
 #include "gateway/repair/drain.h"
 #include "gateway/repair/drain_checks.h"
@@ -51,12 +54,12 @@ NoTime no_time_for_catalog(FrameLimit frame) {
   return NoTime(std::clamp(2 * frame.limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
 }
 
-// A repeated derivation takes every saved block for its own. Only an upload can restore the bits of an earlier release.
-void require_takes_uploads(const Dataset& dataset) {
-  if (dataset.arithmetic == 0) return;
-  throw Fault(
-      FaultKind::conflict, "dataset_exists",
-      "expression: the dataset was derived as " + dataset.expression + ", and takes no uploads. Derive it again.");
+void require_no_seams(const Dataset& dataset, const BlockTable& table) {
+  if (!table.has_seams(table.key().timestep < dataset.rounded_timesteps ? Margins::rounded : Margins::exact)) return;
+  throw Fault(FaultKind::conflict, "margins_differ",
+              "timestep: its blocks' margins are not exactly their neighbours' voxels, as when uploads of two volumes "
+              "have met, or its pieces were rounded differently. Delete the dataset and load it again, or draw the "
+              "dataset that `dlvr derive` makes of it.");
 }
 
 FactsCache::Room room_for_summaries(const NodeConfig& config) {
@@ -235,15 +238,11 @@ struct DataService::Parts {
     const BlockTable block_table = co_await context.block_table(dataset, or_first_ready(timestep, dataset->id));
     if (!block_table.is_complete()) {
       throw context.denial({FaultKind::conflict, "not_ready",
-                            fmt::format("timestep: only {} of its {} blocks are saved", block_table.saved_count(),
+                            fmt::format("timestep: only {} of its {} blocks are saved", block_table.proven_count(),
                                         block_table.geometry().block_count())},
                            dataset);
     }
-    if (block_table.has_seams()) {
-      throw Fault(FaultKind::conflict, "margins_differ",
-                  "timestep: its blocks' margins are not their neighbours' voxels, as when uploads of two volumes have "
-                  "met. Delete the dataset and load it again, or draw a copy that `dlvr derive` makes of it.");
-    }
+    require_no_seams(dataset->description, block_table);
     ReadyTimestep ready{.replicas = block_table.shared_replicas()};
     ready.facts = co_await facts.get(block_table);
     ready.newest_replicas = [this, key = ready.facts->key, content = ready.facts->content] {
@@ -271,6 +270,7 @@ struct DataService::Parts {
   DrainChecks drain_checks;
   RegionDirector regions;
   SpareFinder spares{context};
+  BlockExaminer examiner{context};
 };
 
 DataService::DataService(Node& node, asio::thread_pool& workers, std::function<double()> link_bytes_per_s)
@@ -308,6 +308,24 @@ Async<ReadyTimestep> DataService::ready_timestep(std::string name, std::optional
     if (is_denial && freshness == Freshness::from_memory) throw from_memory(fault);
     throw;
   }
+}
+
+Async<void> DataService::require_compared_margins(TimestepKey key, FrameLimit frame) {
+  Context& context = parts_->context;
+  const DatasetPtr dataset = context.catalog.directory().find(key.dataset);
+  if (!dataset) throw Fault(FaultKind::not_found, "no_such_dataset", "the dataset has been deleted in the meantime");
+  BlockTable table = co_await context.block_table(dataset, key.timestep);
+  if (!table.unsummed_pages().empty()) {
+    const Time latest = frame.after(std::chrono::milliseconds(frame.limit_ms) / 2);
+    co_await parts_->examiner.hasten(table, frame.after(kPlacesPatience), latest);
+    if (const BlockTable* now = context.catalog.replica().find(key); now && now->is_complete()) table = *now;
+  }
+  if (table.unsummed_pages().empty()) co_return require_no_seams(dataset->description, table);
+  throw Fault(FaultKind::conflict, "margins_unchecked",
+              fmt::format("timestep: an earlier release saved it in \"{}\", and holders must read all its blocks once "
+                          "to compare their margins. Ask again when they have, or give \"unchecked_margins\": true to "
+                          "draw it now. It then has seams if uploads of two volumes have met in it.",
+                          dataset->description.name));
 }
 
 Async<Freshness> DataService::try_catch_up(std::optional<FrameLimit> frame) {
@@ -351,7 +369,7 @@ Async<std::pair<DatasetState, uint32_t>> DataService::append(std::string name, A
   co_await parts_->recovery.await_first_pass();
   co_await parts_->recovery.require_back(name, 0);
   const DatasetPtr dataset = parts_->context.known_dataset(name, 0);
-  if (filler == Filler::uploads) require_takes_uploads(dataset->description);
+  if (filler == Filler::uploads) require_not_derived(dataset->description);
   co_await parts_->recovery.require_open(dataset);
   const auto grown = co_await append_timesteps(parts_->context, std::move(name), std::move(request), permit);
   DatasetState state = co_await state_of(parts_->context, grown.first);
@@ -362,6 +380,16 @@ Async<DatasetState> DataService::dataset(BlockPath path) {
   co_await parts_->context.require_current();
   Listing<DatasetState> described = co_await describe(std::move(path));
   co_return std::move(described.value);
+}
+
+Async<std::optional<DatasetState>> DataService::find_dataset(std::string name) {
+  try {
+    const BlockPath path{std::move(name)};
+    co_return co_await dataset(path);
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::not_found && fault.reason != "not_recovered") throw;  // Creating it checks the name.
+  }
+  co_return std::nullopt;
 }
 
 Async<DatasetState> DataService::whole_dataset(BlockPath path) {
@@ -405,7 +433,7 @@ Async<Listing<SavedBlocks>> DataService::saved_blocks(BlockPath path, bool check
   const BlockTable block_table = co_await parts_->context.block_table(found.value, path.timestep);
   SavedBlocks blocks;
   for (BlockId block = 0; block < block_table.geometry().block_count(); ++block) {
-    if (is_saved(block_table.replicas()[block])) blocks.saved.push_back(block);
+    if (is_saved(block_table.replicas()[block]) && !block_table.is_unproven(block)) blocks.saved.push_back(block);
   }
   const bool is_recovering = !block_table.is_complete() && is_closed(parts_->context.catalog.directory(), *found.value);
   if (check_copies) {
@@ -441,9 +469,9 @@ Async<void> DataService::save_block(BlockPath path, std::string upload, Permit p
   co_await parts_->context.catalog.catch_up();
   co_await parts_->recovery.require_back(path.dataset, path.timestep, path.dataset_id);
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
-  require_takes_uploads(dataset->description);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
   const BlockId last = path.last.value_or(path.block);
+  co_await require_uploadable(parts_->context, target, uploaded_blocks(target.geometry(), path.block, last));
   co_await require_not_forgotten(parts_->context, parts_->recovery, target,
                                  uploaded_blocks(target.geometry(), path.block, last));
   co_await save_blocks(parts_->context, parts_->layouts, target, path.block, last, std::move(upload));
@@ -478,6 +506,20 @@ Async<void> DataService::derive(BlockPath path, const wire::Formula& formula, Pe
   co_await require_not_forgotten(parts_->context, parts_->recovery, target, std::move(blocks));
   co_await derive_timestep(parts_->context, parts_->layouts, target, formula, std::move(tick));
   co_await parts_->read_summaries_if_complete(target.key());
+}
+
+Async<size_t> DataService::copy(BlockPath from, BlockPath to, Permit permit, std::function<Async<>(double)> tick) {
+  Context& context = parts_->context;
+  const DatasetPtr source = co_await find_same_dataset(context, from.dataset, from.dataset_id, from.timestep);
+  const DatasetPtr dataset = co_await find_same_dataset(context, to.dataset, to.dataset_id, to.timestep);
+  const UploadTarget target{dataset, to.timestep, std::move(permit)};
+  const BlockTable table = co_await context.block_table(source, from.timestep);
+  std::vector<BlockId> blocks;
+  std::ranges::copy(table.saved_blocks(), std::back_inserter(blocks));
+  co_await require_not_forgotten(context, parts_->recovery, target, std::move(blocks));
+  const size_t left_out = co_await copy_timestep(context, parts_->layouts, source, target, std::move(tick));
+  co_await parts_->read_summaries_if_complete(target.key());
+  co_return left_out;
 }
 
 Async<Listing<std::vector<BlockHolder>>> DataService::block_holders(BlockPath path) {

@@ -83,6 +83,9 @@ class DataService {
   // Without a timestep, the first that is ready. For a frame, it throws NoTime rather than wait for a silent catalog.
   Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep,
                                       std::optional<FrameLimit> frame = std::nullopt);
+  // After that. Throws if its margins differ, or cannot be compared in time, as those of 0.4.0 or earlier may need to
+  // be.
+  Async<void> require_compared_margins(TimestepKey key, FrameLimit frame);
   // A frame gives the catalog only a small share of its limit for this.
   Async<Freshness> try_catch_up(std::optional<FrameLimit> frame);
   // From memory. See common/protocol/combining.h.
@@ -97,6 +100,8 @@ class DataService {
                                                   Permit permit);
   // Never from memory.
   Async<DatasetState> dataset(BlockPath path);
+  // The same, for a name that is about to be created if it is free.
+  Async<std::optional<DatasetState>> find_dataset(std::string name);
   Async<Listing<DatasetState>> describe(BlockPath path);
   Async<Listing<std::vector<DatasetState>>> datasets();
   // As dataset(), for a caller that takes `ready` for all that was saved.
@@ -122,6 +127,8 @@ class DataService {
   Async<std::string> reduce(const ReductionRequest& request, const ReductionHooks& hooks);
   // See gateway/reduce/deriving.h.
   Async<void> derive(BlockPath path, const wire::Formula& formula, Permit permit, std::function<Async<>(double)> tick);
+  // See gateway/reduce/copying.h.
+  Async<size_t> copy(BlockPath from, BlockPath to, Permit permit, std::function<Async<>(double)> tick);
 
   // The bodies and answers are the messages of common/protocol/ingest.proto.
   Async<std::string> plan_ingest(std::string body, Permit permit);

@@ -99,16 +99,6 @@ struct Derivation {
   bool wants_progress = false;
 };
 
-Async<std::optional<DatasetState>> find(DataService& data, std::string name) {
-  try {
-    const BlockPath path{std::move(name)};
-    co_return co_await data.dataset(path);
-  } catch (const Fault& fault) {
-    if (fault.kind != FaultKind::not_found && fault.reason != "not_recovered") throw;  // Creating it checks the name.
-  }
-  co_return std::nullopt;
-}
-
 // What a reduction would refuse, such as values beyond float32, is refused before anything is made.
 Async<> rehearse(DataService& data, const Derivation& derivation, ReductionHooks hooks) {
   if (derivation.timesteps.empty()) co_return;
@@ -133,7 +123,7 @@ Async<Answer> post_derivation(Call& call) {
   const ReductionHooks hooks = hooks_for(call, derivation.wants_progress);
   const FairShare::Share turn = co_await turn_to_reduce(call, hooks);
 
-  const std::optional<DatasetState> earlier = co_await find(data, call.names[0]);
+  const std::optional<DatasetState> earlier = co_await data.find_dataset(call.names[0]);
   std::vector<DatasetState> sources;
   for (const std::string& name : derivation.inputs.names) {
     const BlockPath path{name};

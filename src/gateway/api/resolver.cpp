@@ -95,6 +95,10 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
                 "camera.position is too far from the volume to aim rays at it: move it nearer, and give ortho_height "
                 "for parallel rays");
   }
+  if (frame && !request.expansion->request.unchecked_margins) {
+    co_await data_.require_compared_margins(ready.facts->key, *frame);
+    if (ready.colours) co_await data_.require_compared_margins(ready.colours->facts->key, *frame);
+  }
   request.expansion->request.timestep_from_memory = first_ready == Freshness::from_memory;
   request.expansion->request.data = identity_of(ready);
   request.expansion->request.dataset_id = id_text(ready.facts->key.dataset);

@@ -11,6 +11,7 @@
 #include "common/protocol/recovery_report.h"
 #include "gateway/api/caller.h"
 #include "gateway/api/change_route.h"
+#include "gateway/api/copy_route.h"
 #include "gateway/api/derivation_route.h"
 #include "gateway/api/look_routes.h"
 #include "gateway/api/posted_frame.h"
@@ -304,6 +305,7 @@ constexpr Route kRoutes[] = {
     {"DELETE", "/v1/datasets/*", Rights::admin, Body::none, change<delete_dataset>},
     {"POST", "/v1/datasets/*/timesteps", Rights::write, Body::other, change<append_timesteps>},
     {"POST", "/v1/datasets/*/derive", Rights::write, Body::other, post_derivation},
+    {"POST", "/v1/datasets/*/copy", Rights::write, Body::other, post_copy},
     {"GET", "/v1/datasets/*/timesteps/*", Rights::read, Body::none, timely<get_timestep>},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, saving<put_block>},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*/to/*", Rights::write, Body::block, saving<put_block>},

@@ -4,6 +4,7 @@
 
 #include "common/protocol/convert.h"
 #include "common/protocol/lost_tokens.h"
+#include "gateway/blocks/derived_datasets.h"
 #include "gateway/blocks/reading_back.h"
 #include "gateway/blocks/recording.h"
 
@@ -70,7 +71,7 @@ BlockChange checked_change(const wire::StoredBlock& stored, const Geometry& geom
   BlockChange change{.block = stored.block(), .fingerprint = stored.fingerprint(), .summary = Summary()};
   std::memcpy(static_cast<void*>(&*change.summary), stored.summary().data(), sizeof(Summary));
   change.hash = voxel_hash_from_wire(stored.hash());
-  change.seams = from_wire(stored.seams());
+  if (stored.seams().has_digest()) change.seams = from_wire(stored.seams());  // Otherwise holders are asked for them.
   std::set<int> groups;
   for (int place = 0; place < kCopies; ++place) {
     const Roster::Member* member = stored.replicas(place) <= UINT16_MAX ? roster.find(stored.replicas(place)) : nullptr;
@@ -112,6 +113,7 @@ Async<wire::IngestPlan> plan_ingest(Context& context, Recovery& recovery, Layout
   const DatasetPtr dataset =
       co_await find_same_dataset(context, request.dataset(), request.dataset_id(), request.timestep());
   const UploadTarget target{dataset, request.timestep(), std::move(permit)};
+  co_await require_uploadable(context, target, blocks_asked_for(request, target.geometry()));
   co_await require_not_forgotten(context, recovery, target, blocks_asked_for(request, target.geometry()));
   wire::IngestPlan plan;
   if (!request.blocks().empty()) plan = co_await place_blocks(context, layouts, target, request);
@@ -144,6 +146,7 @@ Async<wire::IngestReceipt> commit_ingest(Context& context, Recovery& recovery, w
     require_wire(seen.insert(stored.block()).second, "a block is listed twice");
     changes.push_back(checked_change(stored, dataset->description.geometry, context.roster));
   }
+  co_await require_uploadable(context, target, std::vector(seen.begin(), seen.end()));
   co_await require_not_forgotten(context, recovery, target, std::vector(seen.begin(), seen.end()));
   const std::vector<Recorded> results = co_await record_upload(context, target, changes);
   wire::IngestReceipt receipt;

@@ -1,1 +1,1 @@
-dlvr_folder(cluster USES placement)
+dlvr_folder(cluster USES packing placement)

@@ -3,14 +3,12 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <cstring>
-#include <ranges>
-
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
+#include "gateway/cluster/examining.h"
 #include "gateway/recovery/found_blocks.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_datasets.h"
@@ -19,7 +17,6 @@ namespace dlvr {
 namespace {
 
 constexpr size_t kTimestepsAtOnce = 4;  // So that no holder idles while the slowest ends a timestep.
-constexpr uint64_t kBytesForEachCall = 64 << 20;
 constexpr size_t kBlocksNamed = 10, kHoldersAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 // A drain that is stuck raises fences for ever, and must not stop a recovery. If it ends just before the write after
@@ -50,30 +47,16 @@ class TimestepRecovery {
     if (!context_.catalog.directory().is_lost) std::erase_if(found.clear, is_cut_short);
     put_off_unproven(found.clear);
 
-    std::vector<Wanted> wanted;
-    wanted.reserve(found.clear.size());
-    for (const FoundBlock& block : found.clear) wanted.push_back({&block, block.holders});
-    while (!wanted.empty()) wanted = co_await summarize_round(std::move(wanted));
-    warn(std::vector(unreadable_.begin(), unreadable_.end()), "could not be read on any holder");
-    std::erase_if(found.clear, [&](const FoundBlock& block) {
-      if (!unreadable_.contains(block.block)) return false;
-      survey_.unreadable.insert(block.holders.begin(), block.holders.end());
-      return true;
-    });
+    co_await examine(found.clear);
     co_await record(std::move(found.clear), holders, permit);
 
     const BlockTable after = co_await context_.block_table(dataset_, key_.timestep);
     if (after.is_complete() || is_deleted()) co_return;
     report_.warnings.push_back(
-        fmt::format("{}: {} of its {} blocks are saved", title(), after.saved_count(), geometry_.block_count()));
+        fmt::format("{}: {} of its {} blocks are saved", title(), after.proven_count(), geometry_.block_count()));
   }
 
  private:
-  struct Wanted {
-    const FoundBlock* found;
-    std::vector<HolderId> untried;
-  };
-
   // A drain ends by raising a fence and counting the leaver's copies on record. So a leaver that is recorded under
   // the fence is either counted, or the listings are made again, and then show its heirs.
   Async<> record(std::vector<FoundBlock> blocks, std::span<const HolderId> holders, const Permit& permit) {
@@ -180,61 +163,38 @@ class TimestepRecovery {
     co_return copies;
   }
 
-  // Asks one more holder of each block, the one that would end soonest. Gives the blocks that are worth another round.
-  Async<std::vector<Wanted>> summarize_round(std::vector<Wanted> wanted) {
-    std::map<HolderId, std::vector<BlockKey>> by_holder;
-    const auto end_of = [&](HolderId holder) {
-      return static_cast<double>(by_holder[holder].size() + 1) / context_.roster.find(holder)->speed();
-    };
-    for (Wanted& block : wanted) {
-      const auto holder = std::ranges::min_element(block.untried, {}, end_of);
-      by_holder[*holder].push_back({key_, block.found->block, block.found->fingerprint});
-      block.untried.erase(holder);
-    }
-    const auto keys = std::views::keys(by_holder);
-    const std::vector holders(keys.begin(), keys.end());
-    const std::function ask = [&](HolderId holder) { return summarize_on(holder, by_holder.at(holder)); };
-    co_await ask_each(context_, holders, holders.size(), ask, report_);
-    std::erase_if(wanted, [&](const Wanted& block) {
-      if (summaries_.contains(block.found->block)) return true;
-      if (block.untried.empty()) unreadable_.insert(block.found->block);
-      return block.untried.empty();
+  // Takes out the blocks that holders cannot read, or disagree on.
+  Async<> examine(std::vector<FoundBlock>& blocks) {
+    std::vector<HeldBlock> held;
+    held.reserve(blocks.size());
+    for (const FoundBlock& block : blocks) held.push_back({{key_, block.block, block.fingerprint}, block.holders});
+    const std::function on_failure = [this](HolderId holder) { note_absent(context_, holder, report_); };
+    heard_ = co_await examine_blocks(context_.roster, geometry_, std::move(held), on_failure);
+    std::vector<BlockId> unreadable, disputed;
+    std::erase_if(blocks, [&](const FoundBlock& block) {
+      if (heard_.verdict(block.block)) return false;
+      (heard_.is_disputed(block.block) ? disputed : unreadable).push_back(block.block);
+      survey_.unreadable.insert(block.holders.begin(), block.holders.end());
+      return true;
     });
-    co_return wanted;
-  }
-
-  Async<> summarize_on(HolderId holder, std::span<const BlockKey> blocks) {
-    const uint64_t bytes = block_bytes(geometry_);
-    while (!blocks.empty()) {
-      const size_t count = std::clamp<size_t>(kBytesForEachCall / bytes, 1, blocks.size());
-      wire::SummarizeBlocks request;
-      *request.mutable_geometry() = to_wire(geometry_);
-      for (const BlockKey& key : blocks.first(count)) add_key(*request.mutable_blocks(), key);
-      const auto reply = co_await context_.roster.call<wire::BlockSummaries>(holder, request, Lane::bulk,
-                                                                             transfer_time(count * bytes));
-      keep(reply.message, blocks.first(count));
-      blocks = blocks.subspan(count);
-    }
-  }
-
-  void keep(const wire::BlockSummaries& answer, std::span<const BlockKey> asked) {
-    require_wire(answer.blocks_size() == answer.summaries_size() && answer.blocks_size() == answer.seams_size(),
-                 "list of summaries");
-    for (int i = 0; i < answer.blocks_size(); ++i) {
-      require_wire(std::ranges::binary_search(asked, answer.blocks(i), {}, &BlockKey::block), "block");
-      require_wire(answer.summaries(i).size() == sizeof(Summary), "summary");
-      std::memcpy(static_cast<void*>(&summaries_[answer.blocks(i)]), answer.summaries(i).data(), sizeof(Summary));
-      seams_[answer.blocks(i)] = from_wire(answer.seams(i));
-    }
+    warn(unreadable, "could not be read on any holder");
+    warn(disputed, "have other voxels on each holder that could read them, so a holder has forged them");
   }
 
   std::vector<BlockChange> changes_for(std::span<const FoundBlock> blocks, std::span<const HomeStanding> standings,
                                        uint64_t fence_round) const {
     std::vector<BlockChange> changes;
     for (const FoundBlock& found : blocks) {
-      changes.push_back({found.block, found.fingerprint, replicas_among(found.holders, standings), fence_round,
-                         summaries_.at(found.block)});
-      changes.back().seams = seams_.at(found.block);
+      const std::optional<PackedBlock> packed = heard_.verdict(found.block);
+      DLVR_CHECK(packed);
+      changes.push_back({.block = found.block,
+                         .fingerprint = found.fingerprint,
+                         .replicas = replicas_among(found.holders, standings),
+                         .fence_round = fence_round,
+                         .summary = packed->summary,
+                         .hash = packed->hash,
+                         .seams = packed->seams,
+                         .is_unproven = !found.has_receipt});
     }
     return changes;
   }
@@ -245,9 +205,7 @@ class TimestepRecovery {
   const TimestepKey key_;
   HolderSurvey& survey_;
   RecoveryReport& report_;
-  std::map<BlockId, Summary> summaries_;
-  std::map<BlockId, SeamSums> seams_;
-  std::set<BlockId> unreadable_;
+  Testimonies heard_;
 };
 
 using HeldCopies = std::set<std::pair<HolderId, BlockKey>>;

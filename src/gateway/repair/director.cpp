@@ -13,7 +13,6 @@
 #include "gateway/repair/copy_order.h"
 #include "gateway/repair/election.h"
 #include "gateway/repair/holder_views.h"
-#include "gateway/repair/seam_summer.h"
 
 namespace dlvr {
 namespace {
@@ -52,7 +51,6 @@ Director::Director(Context& context)
       context.node.loop(),
       stand_for_director(context.catalog, context.node.config().name, [this] { return would_do_better(); }, keys_end));
   spawn(context.node.loop(), run());
-  spawn(context.node.loop(), sum_old_seams(context));
 }
 
 Async<> Director::run() {

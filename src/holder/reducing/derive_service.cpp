@@ -2,6 +2,7 @@
 
 #include "common/base/machine.h"
 #include "common/net/parallel.h"
+#include "common/net/stoppable_calls.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "common/tiles/coded_level.h"
@@ -91,19 +92,17 @@ class Derivation {
   }
 
   // `give_way` does not throw, so a write that has begun is finished.
-  wire::Derived save(const Pace& pace, const Pace& give_way) {
+  wire::MadeBlocks save(const Pace& pace, const Pace& give_way) {
     BlockBatch batch(from_wire(order_.of()), geometry_);
     batch.voxels.reserve(ample_coded_bytes(stored_bytes(geometry_, blocks_)));
-    wire::Derived made;
+    wire::MadeBlocks made;
     for (int64_t n = 0; n < blocks_.count(); ++n) {
       pace();
       const BlockId block = geometry_.block_id(blocks_.at(n));
       BlockLevels levels = cut_levels(geometry_, block, box_.voxels, values_);
       if (n + 1 == blocks_.count()) values_ = std::vector<float>();
       batch.add(block, std::move(levels));
-      made.add_fingerprints(batch.blocks.back().fingerprint);
-      *made.add_seams() = to_wire(batch.blocks.back().seams);
-      made.mutable_summaries()->append(reinterpret_cast<const char*>(&batch.blocks.back().summary), sizeof(Summary));
+      *made.add_blocks() = to_wire(batch.blocks.back());
     }
     put_blocks(store_, batch.put, std::as_bytes(std::span(batch.voxels)), give_way);
     made.set_room_bytes(store_.room_bytes());
@@ -174,17 +173,15 @@ class Derivation {
 
 DeriveService::DeriveService(Node& node, Store& store, NewBlockRoom& memory, Pace pace, std::function<double()> cores)
     : node_(node), store_(store), memory_(memory), pace_(std::move(pace)), cores_(std::move(cores)) {
-  node.router().serve<wire::DeriveBlocks, wire::Derived>(Role::gateway, std::bind_front(&DeriveService::derive, this));
-  node.router().on<wire::StopDeriving>(
-      Role::gateway, [this](const Incoming<wire::StopDeriving>& in) { calls_.stop(in.from, in.message.id()); });
+  node.router().serve<wire::DeriveBlocks, wire::MadeBlocks>(Role::gateway,
+                                                            std::bind_front(&DeriveService::derive, this));
 }
 
-Async<Parcel<wire::Derived>> DeriveService::derive(Incoming<wire::DeriveBlocks> call) {
-  const auto stop = calls_.begin(call.from, call.message.id());
+Async<Parcel<wire::MadeBlocks>> DeriveService::derive(Incoming<wire::DeriveBlocks> call) {
   if (!threads_) threads_.emplace(std::min(usable_cores(), kMostThreads));
   const Pace pace = [&] {
     pace_();
-    require_not_stopped(*stop);
+    require_not_stopped(call.stop);
   };
   std::set<BlockKey> unreadable;
   while (true) {
@@ -196,14 +193,14 @@ Async<Parcel<wire::Derived>> DeriveService::derive(Incoming<wire::DeriveBlocks> 
     const std::shared_ptr<void> room = co_await memory_.take(derivation.memory_bytes());
     const size_t unreadable_before = unreadable.size();
     for (const LevelBox& stage : derivation.stages(working_bytes(node_.config()))) {
-      co_await derivation.fetch(node_.endpoint(), stage, *stop);
+      co_await derivation.fetch(node_.endpoint(), stage, call.stop);
       const std::shared_ptr<void> excess = co_await memory_.take_excess(derivation.memory_bytes());
       const auto work_out = [&] { derivation.work_out(stage, pace); };
       co_await run_on(*threads_, work_out);
     }
     if (unreadable.size() > unreadable_before) continue;
     const std::shared_ptr<void> excess = co_await memory_.take_excess(derivation.memory_bytes());
-    const auto save = [&] { return Parcel<wire::Derived>{derivation.save(pace, pace_)}; };
+    const auto save = [&] { return Parcel<wire::MadeBlocks>{derivation.save(pace, pace_)}; };
     co_return co_await run_on(*threads_, save);
   }
 }

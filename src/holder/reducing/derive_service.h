@@ -2,7 +2,6 @@
 
 #include <boost/asio/thread_pool.hpp>
 
-#include "common/net/stoppable_calls.h"
 #include "common/node/node.h"
 #include "common/protocol/derivation.pb.h"
 #include "holder/store/new_block_room.h"
@@ -18,7 +17,7 @@ class DeriveService {
   DeriveService(Node& node, Store& store, NewBlockRoom& memory, Pace pace, std::function<double()> cores);
 
  private:
-  Async<Parcel<wire::Derived>> derive(Incoming<wire::DeriveBlocks> call);
+  Async<Parcel<wire::MadeBlocks>> derive(Incoming<wire::DeriveBlocks> call);
 
   Node& node_;
   Store& store_;
@@ -26,7 +25,6 @@ class DeriveService {
   const Pace pace_;
   const std::function<double()> cores_;
   MemoryLimiter turns_{256 << 20};
-  StoppableCalls calls_;
   std::optional<asio::thread_pool> threads_;  // Most holders never need them.
 };
 

@@ -1,1 +1,1 @@
-dlvr_folder(store USES node tiles score)
+dlvr_folder(store USES node packing tiles)

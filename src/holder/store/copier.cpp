@@ -11,7 +11,9 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/voxel_hash.h"
 #include "common/tiles/coded_level.h"
+#include "holder/store/answers.h"
 #include "holder/store/assembly.h"
+#include "image/packing/block_packer.h"
 
 namespace dlvr {
 namespace {
@@ -58,7 +60,12 @@ void require_each_block_once(const wire::BuildRegion& order, const Geometry& geo
   require_wire(std::ssize(seen) == blocks.count(), "list of parts");
 }
 
-Fault no_source() { return {FaultKind::unavailable, "no_source", "no source could give what the region needs"}; }
+Fault no_source() { return {FaultKind::unavailable, "no_source", "no holder could give the blocks that it needs"}; }
+
+// The fingerprint does not cover the index, and a new copy will outlast its source.
+void check_index(const CodedCopy& coded, BlockId /*block*/, const Voxels& level) {
+  check_ranges(level.box, coded.checksums()[level.level], coded.levels()[level.level], level.values);
+}
 
 }  // namespace
 
@@ -68,10 +75,6 @@ Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order, std::stop_tok
   const TimestepKey of = from_wire(order.wanted(0).blocks().of());
   const Geometry geometry = from_wire(order.geometry());
   Store& store = workers_.store;
-  // The fingerprint does not cover the index, and this copy will outlast its source.
-  const auto check_index = [](const CodedCopy& coded, BlockId, const Voxels& level) {
-    check_ranges(level.box, coded.checksums()[level.level], coded.levels()[level.level], level.values);
-  };
   const auto save = [&](std::span<const NewItem> items) {
     store.put(of, geometry, items, Clock::now(), workers_.pace);
   };
@@ -91,6 +94,44 @@ Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order, std::stop_tok
   };
   co_await for_each_index(order.wanted_size(), calls_in_flight(geometry, 0, order.wanted()), fetch_set);
   co_return lacking;
+}
+
+Async<wire::MadeBlocks> Copier::duplicate(const wire::CopyBlocks& order, std::stop_token stop) {
+  // If all orders began at once, none would end before the gateway took this holder for stuck.
+  constexpr size_t kOrdersAtOnce = 2;
+  const std::shared_ptr<void> turn = co_await duplicating_.take(0, kOrdersAtOnce);
+  const Geometry geometry = from_wire(order.geometry());
+  BlockLevels levels;
+  std::map<BlockId, PackedBlock> described;
+  const auto describe = [&](const CodedCopy& coded, BlockId block, const Voxels& level) {
+    check_index(coded, block, level);
+    levels[level.level] = level;
+    if (level.level < kCoarsest) return;
+    PackedBlock packed = describe_block(geometry, block, std::exchange(levels, {}));
+    packed.fingerprint = fingerprint_of(coded.checksums());
+    const auto hash = order.hashes().find(block);
+    require_wire(hash == order.hashes().end() || voxel_hash_from_wire(hash->second) == packed.hash,
+                 "copy, with forged voxels");
+    described[block] = packed;
+  };
+  const auto save = [&](std::span<const NewItem> items) {
+    workers_.store.put(from_wire(order.to()), geometry, items, Clock::now(), workers_.pace);
+  };
+  const Gathering gathering{geometry, 0, order.from().grant(), stop, describe, save};
+  for (const wire::SourcedBlocks& set : order.from().blocks()) {
+    Sources sources;
+    sources.Add()->set_name(endpoint_.identity().name);
+    for (const wire::Source& source : set.sources()) {
+      if (source.name() != endpoint_.identity().name) *sources.Add() = source;
+    }
+    std::vector<BlockKey> keys = keys_within(set.blocks(), from_wire(set.blocks().of()), geometry);
+    keys = co_await gather(gathering, std::move(keys), sources);
+    if (!keys.empty()) throw no_source();
+  }
+  wire::MadeBlocks made;
+  for (const auto& [block, packed] : described) *made.add_blocks() = to_wire(packed);
+  made.set_room_bytes(workers_.store.room_bytes());
+  co_return made;
 }
 
 Async<> Copier::build(const wire::BuildRegion& order, std::stop_token stop) {
@@ -207,12 +248,24 @@ Async<std::vector<BlockKey>> Copier::gather_batch(const Gathering& gathering, st
   const uint64_t peak_bytes = bytes + bytes / keys.size();  // One at a time is decoded.
   const auto room = co_await memory_.take(peak_bytes);
   require_not_stopped(gathering.stop);
-  const auto answer = co_await ask<wire::BlockCopies>(source, request, bytes);
+  const auto answer = co_await read(source, request, bytes);
   if (!answer) co_return keys;
   const auto excess = co_await memory_.take_excess(peak_bytes);
   const auto take = [&] { take_wanted(gathering, *answer, keys); };
   co_await workers_.write(take);
   co_return keys;
+}
+
+Async<std::optional<Parcel<wire::BlockCopies>>> Copier::read(const wire::Source& source,
+                                                             const wire::ReadBlocks& request, uint64_t bytes) {
+  if (source.name() != endpoint_.identity().name) co_return co_await ask<wire::BlockCopies>(source, request, bytes);
+  try {
+    const auto read_own = [&] { return read_blocks(workers_.store, request, workers_.pace); };
+    co_return co_await workers_.read(read_own);
+  } catch (const Fault& fault) {
+    spdlog::info("could not copy from this holder's own disk: {}", fault.what());
+    co_return std::nullopt;
+  }
 }
 
 template <class Reply>

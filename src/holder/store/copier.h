@@ -2,12 +2,13 @@
 
 #include <stop_token>
 
+#include "common/protocol/derivation.pb.h"
 #include "holder/store/new_block_room.h"
 #include "holder/store/workers.h"
 
 namespace dlvr {
 
-// Brings blocks and regions from other holders to this one. common/protocol/storage.proto describes each call.
+// Brings blocks and regions from other holders to this one. storage.proto and derivation.proto describe the calls.
 class Copier {
  public:
   Copier(Endpoint& endpoint, StorageWorkers& workers, NewBlockRoom& memory)
@@ -17,6 +18,7 @@ class Copier {
   Async<wire::Lacking> fetch(const wire::FetchBlocks& order, std::stop_token stop);
   Async<> build(const wire::BuildRegion& order, std::stop_token stop);
   Async<> copy(const wire::CopyRegion& order, std::stop_token stop);
+  Async<wire::MadeBlocks> duplicate(const wire::CopyBlocks& order, std::stop_token stop);
 
  private:
   // Levels `finest` to 3 of blocks. Both functions run on a worker thread, and get only what matches its fingerprint.
@@ -40,13 +42,16 @@ class Copier {
   Async<std::vector<BlockKey>> gather_batch(const Gathering& gathering, std::vector<BlockKey> keys,
                                             const wire::Source& source);
 
-  // Nothing, if the source fails in any way.
+  // These give nothing if the source fails in any way. The first also takes this holder as the source.
+  Async<std::optional<Parcel<wire::BlockCopies>>> read(const wire::Source& source, const wire::ReadBlocks& request,
+                                                       uint64_t bytes);
   template <class Reply>
   Async<std::optional<Parcel<Reply>>> ask(const wire::Source& source, const Protobuf& request, uint64_t bytes);
 
   Endpoint& endpoint_;
   StorageWorkers& workers_;
   NewBlockRoom& memory_;
+  MemoryLimiter duplicating_{SIZE_MAX};
 };
 
 }  // namespace dlvr

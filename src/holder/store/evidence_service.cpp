@@ -3,9 +3,8 @@
 #include "common/base/fault.h"
 #include "common/node/authority_checksum.h"
 #include "common/protocol/convert.h"
-#include "common/protocol/seams.h"
 #include "holder/store/note_file.h"
-#include "image/score/summary.h"
+#include "image/packing/block_packer.h"
 
 namespace dlvr {
 namespace {
@@ -37,10 +36,9 @@ wire::BlockSummaries summarize_blocks(StorageWorkers& workers, const wire::Summa
     } catch (const Fault&) {
       continue;  // The gateway asks another holder.
     }
-    const Summary summary = summarize(geometry, key.block, levels);
-    answer.add_blocks(key.block);
-    answer.add_summaries(&summary, sizeof summary);
-    *answer.add_seams() = to_wire(seam_sums(geometry, key.block, levels));
+    PackedBlock packed = describe_block(geometry, key.block, levels);
+    packed.fingerprint = key.fingerprint;
+    *answer.add_blocks() = to_wire(packed);
     workers.pace();
   }
   return answer;

@@ -71,6 +71,7 @@ class StorageService::Parts {
     serve(Role::gateway, &Parts::inventory);
     serve(Role::gateway, &Parts::drop);
     serve(Role::gateway, &Parts::fetch);
+    serve(Role::gateway, &Parts::duplicate);
     serve(Role::gateway, &Parts::build_region);
     serve(Role::gateway, &Parts::copy_region);
     serve(Role::gateway, &Parts::trade_revocations);
@@ -181,6 +182,12 @@ class StorageService::Parts {
   Async<Parcel<wire::Lacking>> fetch(Incoming<wire::FetchBlocks> call) {
     Parcel<wire::Lacking> reply;
     reply.message = co_await copier_.fetch(call.message, call.stop);
+    co_return reply;
+  }
+
+  Async<Parcel<wire::MadeBlocks>> duplicate(Incoming<wire::CopyBlocks> call) {
+    Parcel<wire::MadeBlocks> reply;
+    reply.message = co_await copier_.duplicate(call.message, call.stop);
     co_return reply;
   }
 

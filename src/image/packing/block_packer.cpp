@@ -1,10 +1,39 @@
 #include "image/packing/block_packer.h"
 
+#include <cstring>
+
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
+#include "common/protocol/packed_block.pb.h"
 #include "common/volume/cut_levels.h"
 
 namespace dlvr {
+
+PackedBlock describe_block(const Geometry& geometry, BlockId block, const BlockLevels& levels) {
+  VoxelHasher hasher;
+  for (const Voxels& level : levels) hasher.add_level(level.values);
+  return {block, 0, summarize(geometry, block, levels), hasher.finish(), seam_sums(geometry, block, levels)};
+}
+
+wire::PackedBlock to_wire(const PackedBlock& packed) {
+  wire::PackedBlock message;
+  message.set_block(packed.block);
+  message.set_fingerprint(packed.fingerprint);
+  message.set_summary(&packed.summary, sizeof(Summary));
+  message.set_hash(packed.hash.data(), packed.hash.size());
+  *message.mutable_seams() = to_wire(packed.seams);
+  return message;
+}
+
+PackedBlock from_wire(const wire::PackedBlock& message) {
+  require_wire(message.summary().size() == sizeof(Summary) && message.seams().blocks() == 1, "block's summary");
+  PackedBlock packed{.block = message.block(),
+                     .fingerprint = message.fingerprint(),
+                     .hash = voxel_hash_from_wire(message.hash()),
+                     .seams = from_wire(message.seams())};
+  std::memcpy(static_cast<void*>(&packed.summary), message.summary().data(), sizeof(Summary));
+  return packed;
+}
 
 BlockBatch::BlockBatch(const TimestepKey& timestep, const Geometry& geometry) : geometry(geometry) {
   *put.mutable_of() = to_wire(timestep);
@@ -16,9 +45,7 @@ void BlockBatch::add(BlockId block, const IndexBox& box, std::span<const float> 
 }
 
 void BlockBatch::add(BlockId block, BlockLevels levels) {
-  VoxelHasher hasher;
-  for (const Voxels& level : levels) hasher.add_level(level.values);
-  PackedBlock packed{block, 0, summarize(geometry, block, levels), hasher.finish(), seam_sums(geometry, block, levels)};
+  PackedBlock packed = describe_block(geometry, block, levels);
   packed.fingerprint = add_block(put, voxels, block, std::move(levels));
   blocks.push_back(packed);
 }

@@ -11,6 +11,9 @@
 #include "image/score/summary.h"
 
 namespace dlvr {
+namespace wire {
+class PackedBlock;
+}
 
 // What the catalog records of a block, apart from its replicas.
 struct PackedBlock {
@@ -20,6 +23,13 @@ struct PackedBlock {
   VoxelHash hash{};
   SeamSums seams;
 };
+
+// All but its fingerprint.
+PackedBlock describe_block(const Geometry& geometry, BlockId block, const BlockLevels& levels);
+
+wire::PackedBlock to_wire(const PackedBlock& packed);
+// Throws a Fault if it is malformed.
+PackedBlock from_wire(const wire::PackedBlock& message);
 
 // Blocks of one timestep, cut into levels and summarised, as one call to a holder. Loaders and gateways both use it.
 struct BlockBatch {

@@ -3,6 +3,7 @@
 
 #include "common/protocol/dataset.h"
 #include "tools/cli/command.h"
+#include "tools/cli/make_dataset.h"
 #include "tools/client/change.h"
 
 namespace dlvr {
@@ -10,7 +11,7 @@ namespace {
 
 struct DatasetOptions {
   AccessOptions access;
-  std::string name, beside;
+  std::string name, source, beside;
   bool json = false;
 };
 
@@ -41,9 +42,14 @@ void move_dataset(const DatasetOptions& options) {
   client.call_json("PUT", "/v1/datasets/" + options.name + "?dataset_id=" + id, description);
 }
 
+void copy_dataset(const DatasetOptions& options) {
+  const Json request = {{"source", options.source}, {"beside", options.beside}};
+  make_dataset(options.access.access(), options.name, "copy", request, options.json);
+}
+
 const Command kDataset(Topic::data, [](CLI::App& program) {
   const auto options = std::make_shared<DatasetOptions>();
-  CLI::App& command = *program.add_subcommand("dataset", "List, move and delete datasets")->require_subcommand(1);
+  CLI::App& command = *program.add_subcommand("dataset", "List, copy, move and delete datasets")->require_subcommand(1);
   CLI::App& list = *command.add_subcommand("list", "List the datasets, and how much of each is ready");
   options->access.add_to(list);
   list.add_flag("--json", options->json, "Print their whole descriptions");
@@ -52,6 +58,16 @@ const Command kDataset(Topic::data, [](CLI::App& program) {
   options->access.add_to(remove);
   remove.add_option("name", options->name, "The dataset")->required();
   remove.callback([options] { delete_dataset(*options); });
+  CLI::App& copy = *command.add_subcommand("copy", "Have the holders copy every saved block into a new dataset");
+  options->access.add_to(copy);
+  copy.add_option("source", options->source, "The dataset to copy")->required();
+  copy.add_option("name", options->name, "The copy's name")->required();
+  copy.add_option("--beside", options->beside, "Keep the copy on this dataset's holders");
+  copy.add_flag("--json", options->json, "Print its description");
+  copy.footer(R"(Example:
+  dlvr dataset copy --dir demo nova nova-2
+The copy takes uploads and appends. The same command carries on after an interruption.)");
+  copy.callback([options] { copy_dataset(*options); });
   CLI::App& move = *command.add_subcommand("move", "Move a dataset to another's holders, in the background");
   options->access.add_to(move);
   move.add_option("name", options->name, "The dataset")->required();

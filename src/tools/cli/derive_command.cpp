@@ -1,9 +1,6 @@
-#include <fmt/core.h>
-
 #include "tools/cli/command.h"
+#include "tools/cli/make_dataset.h"
 #include "tools/cli/timestep_list.h"
-#include "tools/client/reduction_call.h"
-#include "tools/ingest/progress_line.h"
 
 namespace dlvr {
 namespace {
@@ -15,19 +12,11 @@ struct DeriveOptions {
 };
 
 void derive(const DeriveOptions& options) {
-  validate_name(options.dataset);
-  Client client(options.cluster.access());
-  ProgressLine progress;
   const Json request = {{"expression", options.expression},
                         {"field", options.field},
                         {"units", options.units},
                         {"timesteps", timesteps_in(options.timesteps)}};
-  const Json saved = call_derivation(client, options.dataset, request,
-                                     [&](double done) { progress.show_if_due(fmt::format("{:.0f}%", 100 * done)); });
-  progress.erase();
-  if (options.json) return fmt::print("{}\n", dump(saved));
-  fmt::print("{}: {} of {} timesteps are ready\n", options.dataset, saved.at("ready").size(),
-             dump(saved.at("timesteps")));
+  make_dataset(options.cluster.access(), options.dataset, "derive", request, options.json);
 }
 
 const Command kDerive(Topic::data, [](CLI::App& program) {

@@ -205,6 +205,7 @@ void add_request_options(CLI::App& command, Json& changes) {
   flag("--transparent", "/transparent", "Save RGBA, with no background");
   flag("--full-detail", "/full_detail", "Draw every block at level 0 and with every ray, in up to 10 minutes, or fail");
   flag("--every-ray", "/every_ray", "Cast a ray for each pixel, or be refused");
+  flag("--unchecked-margins", "/unchecked_margins", "Draw a timestep of 0.4.0 before its margins are compared");
 }
 
 const Command kRender(Topic::pictures, [](CLI::App& program) {

@@ -91,14 +91,14 @@ void call_reduction(Client& client, Json request, const std::function<void(const
   call_with_progress(client, "/v1/reductions", request, take_line, progress);
 }
 
-Json call_derivation(Client& client, const std::string& name, Json request,
-                     const std::function<void(double)>& progress) {
+Json call_to_make(Client& client, const std::string& name, const std::string& how, Json request,
+                  const std::function<void(double)>& progress) {
   Json description;
   const auto take_line = [&](const Json& line) {
     description = line.at("dataset");
     return true;
   };
-  call_with_progress(client, "/v1/datasets/" + name + "/derive", request, take_line, progress);
+  call_with_progress(client, "/v1/datasets/" + name + "/" + how, request, take_line, progress);
   return description;
 }
 

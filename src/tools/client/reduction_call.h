@@ -10,8 +10,8 @@ namespace dlvr {
 void call_reduction(Client& client, Json request, const std::function<void(const Json&)>& take,
                     const std::function<void(double)>& progress);
 
-// Gives the derived dataset's description. Otherwise the same.
-Json call_derivation(Client& client, const std::string& name, Json request,
-                     const std::function<void(double)>& progress);
+// Has the holders make a dataset, and gives its description. `how` is "derive" or "copy". Otherwise the same.
+Json call_to_make(Client& client, const std::string& name, const std::string& how, Json request,
+                  const std::function<void(double)>& progress);
 
 }  // namespace dlvr

@@ -1,0 +1,139 @@
+"""`dlvr dataset copy` makes an ordinary dataset of every saved block."""
+
+import numpy as np
+import pytest
+
+import dlvr
+from catalog_records import lose_catalog
+from harness import wait_for
+from test_cuts_and_surfaces import violations
+from uploads import Noise, block_bytes_on, is_saved
+
+NO_REPAIR = "--set", "repair_grace_s=100000", "--set", "region_copies=0,0,0"
+
+
+def awkward(seed):
+    values = np.random.default_rng(seed).random((20, 33, 40), "f4")
+    values.view("u4")[15:17, 15, 14:18] = 0x7F800000, 0xFF800000, 0xFFC12345, 0x80000000
+    return values
+
+
+def block_of(cluster, name, timestep, block):
+    answer = cluster.call("GET", f"/v1/datasets/{name}/timesteps/{timestep}/blocks/{block}")
+    return answer.status, answer.body if answer.status == 200 else b""
+
+
+def saved(cluster, name):
+    return cluster.call("GET", f"/v1/datasets/{name}/timesteps/0").json()["saved"]
+
+
+def test_a_copy_has_the_same_bits_and_description_and_outlives_its_source(start_cluster):
+    cluster = start_cluster(holders=4)
+    client = dlvr.Client.local(cluster.dir)
+    labels = {"field": "densité", "units": "g/cm3", "length_units": "km", "time_units": "s", "times": [0.5, 2]}
+    described = {"shape": [40, 33, 20], "block": 16, "timesteps": 2, "origin": [1, 2, 3], "spacing": [2, 1, 0.5]}
+    assert cluster.call("PUT", "/v1/datasets/run", described | labels).status == 200
+    for step in 0, 1:
+        body = awkward(step).tobytes()
+        assert cluster.call("PUT", f"/v1/datasets/run/timesteps/{step}/blocks/0/to/17", body).status == 200
+
+    assert "2 of 2 timesteps are ready" in cluster.run("dataset copy", "run", "twin").stdout
+    source, twin = client.dataset("run"), client.dataset("twin")
+    assert {key for key in source | twin if source.get(key) != twin.get(key)} == {"name", "id"}
+    before = {(step, block): block_of(cluster, "run", step, block) for step in (0, 1) for block in range(18)}
+    assert before[1, 0][1] == awkward(1)[:16, :16, :16].tobytes()
+
+    both = sum(map(block_bytes_on, cluster.holders))
+    cluster.run("dataset delete", "run")
+    wait_for(lambda: sum(map(block_bytes_on, cluster.holders)) < 0.6 * both, "the source's blocks to go")
+    assert {at: block_of(cluster, "twin", *at) for at in before} == before
+    frame = cluster.call("POST", "/v1/frames", {"dataset": "twin", "width": 32, "limit_ms": 50_000})
+    assert frame.status == 200 and violations(cluster, frame.body) == []
+
+
+@pytest.mark.parametrize("then", ["nothing", "the loss of the catalog"])
+def test_an_unfinished_load_goes_on_under_the_new_name(start_cluster, tmp_path, then):
+    cluster = start_cluster(holders=3)
+    noise = Noise(cluster)
+    assert all(is_saved(noise.put(block)) for block in (0, 5, 13))
+    if then != "nothing":
+        lose_catalog(cluster, restart_holders=True)
+        cluster.run("recover", check=False)
+    cluster.run("dataset copy", "noise", "onward")
+    assert saved(cluster, "onward") == [0, 5, 13]
+    assert Noise(cluster, name="onward", seed=2).put(13) == 409
+
+    values = np.random.default_rng(1).random((48,) * 3, "f4")
+    np.save(tmp_path / "noise.npy", values)
+    cluster.run("ingest", "--dataset", "onward", "--block", 16, tmp_path / "noise.npy")
+    client = dlvr.Client.local(cluster.dir)
+    client.append("onward", dlvr.Volume(2 * values, fill_values=[np.nan]), first_timestep=1)
+    assert client.copy("noise", "onward")["ready"] == [0, 1]
+    assert saved(cluster, "noise") == [0, 5, 13]
+    np.testing.assert_array_equal(client.voxels("onward", timestep=0), values)
+    wait_for(
+        lambda: cluster.call("POST", "/v1/frames", noise.request() | {"dataset": "onward"}).status == 200, "a frame"
+    )
+
+
+def test_a_repeat_adds_what_has_come_since_and_mixes_no_datasets(start_cluster):
+    cluster = start_cluster(holders=3)
+    client = dlvr.Client.local(cluster.dir)
+    volumes = [dlvr.Volume(awkward(step), time=step) for step in range(4)]
+    for name in "run", "other":
+        client.upload(name, volumes[0], block=16)
+    client.append("run", volumes[1])
+    client.copy("run", "twin")
+    client.upload("twin", volumes[0], block=16)  # The first load's description still holds, as for the source.
+    client.append("run", volumes[2])
+    shares = []
+    assert client.copy("run", "twin", progress=shares.append)["times"] == [0, 1, 2]
+    assert shares == sorted(shares) and shares[-1] == 1
+    assert block_of(cluster, "twin", 2, 17) == block_of(cluster, "run", 2, 17)
+
+    for source, name in ("run", "other"), ("other", "twin"):
+        with pytest.raises(dlvr.Refused, match="is no copy of"):
+            client.copy(source, name)
+    client.append("run", volumes[3])
+    client.append("twin", dlvr.Volume(awkward(3), time=7))
+    with pytest.raises(dlvr.Refused, match="times"):
+        client.copy("run", "twin")
+    for body, status in ({"source": "absent"}, 404), ({"source": "new"}, 400), ({}, 400):
+        assert cluster.call("POST", "/v1/datasets/new/copy", body).status == status
+    reader = cluster.run("token create", "ada", "--rights", "read").stdout.strip()
+    assert cluster.call("POST", "/v1/datasets/new/copy", {"source": "run"}, token=reader).status == 403
+    assert cluster.call("GET", "/v1/datasets/new").status == 404
+
+    client.derive("twice", "2 * other")
+    plain = client.copy("twice", "plain", beside="other")
+    assert "expression" not in plain and plain["beside"] == "other"
+
+
+def test_blocks_out_of_reach_keep_no_others_back_and_come_with_a_repeat(start_cluster):
+    cluster = start_cluster(*NO_REPAIR, "--set", "cluster_edge=1", holders=9)
+    noise = Noise(cluster).put_all()
+    away = noise.holders(0)
+    gone = [block for block in noise.blocks if set(noise.holders(block)) == set(away)]
+    for holder in away:
+        holder.kill()
+    done = cluster.run("dataset copy", "noise", "twin", check=False)
+    assert done.returncode != 0 and f"{len(gone)} blocks" in done.stderr
+    assert saved(cluster, "twin") == [block for block in noise.blocks if block not in gone]
+    away[0].restart()
+    wait_for(lambda: noise.holders(0), "its return")
+    cluster.run("dataset copy", "noise", "twin")
+    Noise(cluster, name="twin").wait_until_whole()
+
+
+def test_a_holder_with_damaged_copies_takes_them_from_its_peers(start_cluster):
+    cluster = start_cluster(*NO_REPAIR, holders=3)
+    Noise(cluster, side=2).put_all()
+    for pack in cluster.holders[0].dir.rglob("*.blocks"):
+        data = np.memmap(pack, np.uint8, "r+")
+        data[len(data) // 8 : -len(data) // 8 : 1000] ^= 1
+        data.flush()
+    cluster.run("dataset copy", "noise", "twin")
+    twin = Noise(cluster, side=2, name="twin")
+    for holder in cluster.holders[1:]:
+        holder.kill()
+    twin.assert_reads_back()
