@@ -23,5 +23,6 @@ These were weighed, and not built.
 
 **Limits.** Margins pass if they differ by under about 4 steps of float32, as a root mean square over all shared voxels. In 1024³ with blocks of 32, that is one voxel that is 0.5% off, or one face that is 0.01% off.
 A timestep with blocks that 0.4.0 recorded is drawn unchecked [until they have been read](older-timesteps-had-unchecked-seams.md).
+Both limits were [ended later](../exact-margins.md).
 
 **Tests.** `test_seams.py`, `seams_test.cpp`.

@@ -1,7 +1,5 @@
 # Margins were never compared in a timestep that 0.4.0 began
 
-**Partly open.**
-
 **Found by** the model that [added the comparison](mixed-uploads-have-seams.md).
 
 **How it showed.** A timestep with blocks of two volumes, of which 0.4.0 had recorded one or more, was drawn with seams for ever.
@@ -12,6 +10,6 @@
 
 **Cost.** After an upgrade, one copy of every older block is read once, with one call at a time on each holder. A mixture that 0.4.0 drew is then refused.
 
-**Still open.** Until then the timestep is drawn unchecked. The sums need every block's voxels, so nothing can tell sooner, and refusing such frames would shut all older data after an upgrade: for hours in a large cluster, and for ever where a block is lost.
+**What that left.** Until then the timestep was drawn unchecked. The sums need every block's voxels, so nothing can tell sooner, and refusing such frames would shut all older data after an upgrade: for hours in a large cluster, and for ever where a block is lost. [Later](../exact-margins.md) a frame came to start the reading itself, and to be refused if that takes too long.
 
-**Tests.** `test_seams.py`, which has the open part as an expected failure. `test_upgrade.py` shows that each release's data passes.
+**Tests.** `test_seams.py`. `test_upgrade.py` shows that each release's data passes.

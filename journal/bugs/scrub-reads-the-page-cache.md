@@ -12,6 +12,6 @@
 
 **Cost.** Each check now takes the disk's time, in reads of 64 KiB to 2 MiB. The scrub no longer pushes frames' data out of the cache.
 
-**Limit.** The file system's own records, such as directory entries, still come from the kernel's cache. So do the bytes on ZFS before 2.3, which ignores the flag. A drain counts other holders' copies of blocks that are on no record without reading them.
+**Limit.** The file system's own records, such as directory entries, still come from the kernel's cache. So do the bytes on ZFS before 2.3, which ignores the flag. A drain counts other holders' copies of blocks that are on no record without reading them. The last two were [ended later](../two-witnesses.md).
 
 **Test.** `DeviceTest.VerifyingFindsDamageThatThePageCacheHides`, and `DirectReadTest.VerifyingACachedCopyReadsTheDevice`, which counts the bytes that come from a real device.

@@ -1,0 +1,32 @@
+# Exact margins, and older timesteps
+
+## The problem
+
+The [comparison of margins](bugs/mixed-uploads-have-seams.md) left two ways to a wrong picture. It let margins differ by about 4 steps of float32, as a root mean square over all shared voxels. In 1024³ with blocks of 32, that hides one voxel that is 0.5% off. And a timestep of 0.4.0 was [drawn unchecked](bugs/older-timesteps-had-unchecked-seams.md) until its blocks had been read.
+
+## An exact comparison
+
+| option | outcome |
+|---|---|
+| Require the four existing sums to be zero | No new field. But their signs are ±1, so two equal differences cancel in each sum half of the time, and in all four once in 16. One-step differences are all equal. |
+| Add a digest: the sum of a 64-bit hash of each shared voxel and its place, negated on one side | Chosen. It costs 9 bytes a page and one more hash for each shared voxel. One difference always shows, and several cancel once in 2⁶⁴. |
+
+Both zeros still count as alike, as do all kinds of no data, because they draw alike.
+
+## Which timesteps it applies to
+
+A volume that was rounded piece by piece has been drawn so far, and must still be.
+
+My first guess was to be exact wherever every block has a digest. But a recovery or a copy reads the blocks again and gives them all one, so an old timestep would have stopped being drawn after a loss of the catalog.
+
+So the dataset's record says how many of its first timesteps an earlier release described. A record without that field means all of them. Holders' notes carry the record, a copy inherits the count, and timesteps appended later are exact. The price is that a timestep which an earlier release described but left empty keeps the tolerance.
+
+## Timesteps with no sums
+
+| option | outcome |
+|---|---|
+| Draw them until the background has read them | That was the bug. |
+| Refuse them until then | After an upgrade every old timestep is shut for as long as the background takes to reach it, however small it is. |
+| Let a frame start the reading of its timestep, and wait if that should fit | Chosen. |
+
+The frame waits for up to half of its limit if the blocks could be read in that time at 50 MB/s, a cautious guess that was not measured. Otherwise it is refused after 80 ms with `margins_unchecked`, and the reading goes on. A timestep that has lost a block can never be compared, so a request can say `unchecked_margins`, which its manifest repeats.
