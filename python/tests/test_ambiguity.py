@@ -153,6 +153,7 @@ def test_what_says_nothing_of_the_grid_needs_no_options():
     others = {"pressure": NOISE, "velocity/x": NOISE, "history/energy": np.arange(200.0), "names": [b"H", b"He"]}
     facts = {"gamma": 1.4, "dt": 0.1, "gravity": [0, 0, -9.8], "version": [1, 2, 3], "byte_order": "little"}
     facts |= {"B0": [1.0, 1.0, 1.0], "order": "ppm", "boundary": [1, 1, 2], "domain_decomposition": [2, 2, 1]}
+    facts |= {"periodic": "xyz", "dimensions": "3D"}
     hdf5({"rho": NOISE, **particles, **others}, facts | {"dims": [16, 24, 32], "rho/axes": "zyx", "Header/Time": 2.0})
     np.testing.assert_array_equal(whole(volume := open_volume("a.h5", "rho")), NOISE)
     assert volume.time == 2

@@ -26,8 +26,10 @@ _OF_A_BOX = re.compile(
     r"((domain|box|grid|prob)_?)?(bounds|extents?|origin|(left|right)_?edge|(low|high|lower|upper)_?corner)"
     r"|(domain|box|grid|prob)_?(size|width|len|lengths?|lo|hi)|domain|box|delta|element_size\w*"
 )
-_OF_AXES = re.compile(r"axes|axis_?(names|labels|order)|dims|dimensions|dim\w*_(names|labels)")
-_OF_A_LAYOUT = re.compile(r"(data|index|memory|storage|array|dim\w*)?_?order|indexing")
+_OF_AXES = re.compile(
+    r"axes\w*|axis_?(names|labels|order)|coord\w*_?(names|order)|dims|dimensions|dim\w*_(names|labels)"
+)
+_OF_A_LAYOUT = re.compile(r"(data|index|memory|storage|array|dim\w*)?_?(order(ing)?|layout)|indexing")
 _OTHER_LAYOUT = re.compile(r"f|fortran.*|col(umn)?.?major|ij|xy")
 _OF_COORDINATES = re.compile(r"x+|y+|z+|x[123]\w?|r|radius|.*coord.*|grid\w*|mesh\w*")
 
@@ -137,14 +139,19 @@ def _shown(path: str, item: Any) -> str:
     return f"{path} = {','.join(map(text_of, np.ravel(item[...])))[:80]}"
 
 
+def _may_be_other_order(name: str, text: str) -> bool:
+    """Than z, y and x. Under `order`, a code may as well name its scheme."""
+    letters = re.sub("time|[^a-z]|[nt]", "", text)
+    if _OF_AXES.fullmatch(name):
+        return letters not in ("zyx", "", "d")  # "3D" only counts them.
+    return bool(_OF_A_LAYOUT.fullmatch(name) and (letters in ORDERS[1:] or _OTHER_LAYOUT.fullmatch(text)))
+
+
 def _note_text(found: Described, path: str, name: str, item: Any) -> None:
     text = " ".join(map(text_of, np.ravel(item[...]))).lower()
-    letters = re.sub("time|[^a-z]|[nt]", "", text)
     if re.search("geometry|coord", name) and re.match("spheric|cylindric|polar", text):
         found.irregularity = CURVED
-    elif (letters not in ("zyx", "") and (letters in ORDERS or _OF_AXES.fullmatch(name))) or (
-        _OF_A_LAYOUT.fullmatch(name) and _OTHER_LAYOUT.fullmatch(text)
-    ):
+    elif _may_be_other_order(name, text):
         is_unnamed = not any(axis.role for axis in found.axes[-3:])
         found.doubt_of_order = f"its file has {_shown(path, item)}" if is_unnamed else found.doubt_of_order
 
