@@ -60,10 +60,6 @@ def metres(units: str) -> float | None:
     return float(f"1e{parts[1]}") * float(parts[2]) if parts and parts[0] == "m" else None
 
 
-def is_of_time(units: str) -> bool:
-    return (_parts_of(units) or "m")[0] == "s"
-
-
 def _for_astropy(units: str) -> str:
     return re.sub("[a-zA-Z]+", lambda word: _SPELLINGS.get(word[0].lower(), word[0]), re.sub("[{}]", "", units))
 

@@ -165,7 +165,8 @@ def test_points_that_resample_to_image_marks_invalid_have_no_data(tmp_path: Path
     image.SetDimensions(3, 4, 5)
     writer = vtkIOXML.vtkXMLImageDataWriter()
     write_vtk(writer, image, image.GetPointData(), tmp_path / "a.vti")
-    with_a_corner_cut_out = vtkFiltersExtraction.vtkExtractCells()
+    filters = vtkFiltersCore if hasattr(vtkFiltersCore, "vtkExtractCells") else vtkFiltersExtraction  # It has moved.
+    with_a_corner_cut_out = filters.vtkExtractCells()
     with_a_corner_cut_out.SetInputData(image)
     with_a_corner_cut_out.AddCellRange(1, image.GetNumberOfCells() - 1)
     resampling = vtkFiltersCore.vtkResampleToImage()

@@ -88,10 +88,11 @@ def _files_behind(array: Any) -> list[Path]:
 def has_lost_bounds(array: Any, dimension: Any) -> bool:
     """Whether that coordinate names some that are out of reach, or was off their centres and has been changed."""
     coordinate = array.coords[dimension]
+    has_source = os.path.isfile(coordinate.encoding.get("source", "")) or next(_stores_behind(array), None) is not None
     if not _name_of_bounds(coordinate):
         if "dtype" in coordinate.encoding:  # It is as it was stored.
             return False
-    elif not os.path.isfile(coordinate.encoding.get("source", "")) and next(_stores_behind(array), None) is None:
+    elif not (has_source or _stored_bounds(array, coordinate)):
         return True
     if coordinate.dtype.kind not in "fiu" or bounds_of(array, coordinate) is not None:
         return False
