@@ -63,6 +63,17 @@ TEST_F(RawFileTest, AFileThatChangesAfterItsCheckIsRefused) {
   EXPECT_THAT([&] { series.open(0); }, refused_with("values: it has changed"));
 }
 
+TEST_F(RawFileTest, StoredZerosLoadAndAHoleNeedsTheUsersWord) {
+  ReadOptions options{.raw_shape = Index3{128, 128, 128}};
+  const auto path = write("a.raw", std::string(size_t{8} << 20, '\0'));
+  open_series({path}, options, 1);
+  std::filesystem::resize_file(path, 4 << 20);
+  std::filesystem::resize_file(path, 8 << 20);
+  EXPECT_THAT([&] { open_series({path}, options, 1); }, refused_with("--sparse"));
+  options.is_sparse = true;
+  open_series({path}, options, 1);
+}
+
 TEST_F(RawFileTest, RawValuesMayBeNamedBov) {
   const auto path = write("brick.bov", bytes_of(ramp<float>()));
   expect_ramp(*open_volume_file(path, {.raw_shape = kShape}));
