@@ -14,7 +14,7 @@ Three wrong answers were found by using the viewer.
 `Reduction` owns a result's request, pins its inputs' ids, and drops it when the view or a source changes. Measure and From here only say what they take from the view.
 Copying Measure's check into the projection would have been shorter, but the next result would have lacked it again.
 
-Looking for others of the kind found one: the slice's probe read the last slice of another dataset while a new one was on its way.
+I thought that the slice's probe was of the same kind, since it kept the last slice of another dataset. A test of that passed on the old code: the probe is hidden until the new slice comes.
 
 ## Digits
 

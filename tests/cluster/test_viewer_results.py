@@ -114,20 +114,6 @@ def test_a_projection_goes_with_a_dataset_that_is_loaded_again(browser, cluster,
     cluster.run("dataset delete", "again")
 
 
-def test_an_earlier_slice_is_not_probed_over_another_field(browser, cluster):
-    page = opened(browser, cluster, "dataset=dens")
-    page.set("mode", 2)
-    page.wait_for_slice("z =")
-    page.set("mode", "")
-    page.set("dataset", "small")
-    wait_for(lambda: page["caption"].text.startswith("small"), "the other field")
-    page.run(HOLD_CALLS)
-    hold(page, "voxels")
-    page.set("mode", 2)
-    ActionChains(page.driver, duration=0).move_to_element(page["stage"]).perform()
-    assert not page["probe"].is_displayed()
-
-
 def test_close_values_are_told_apart_everywhere(browser, cluster):
     close = (1e6 + np.indices((16, 16, 16))[0] // 2 / 16).astype(np.float32)  # Eight neighbours, for a float32.
     dlvr.Client.local(cluster.dir).upload("close", close, block=16)
