@@ -46,7 +46,7 @@ Both together are taken as proof, and one alone as a question. Doubling the volu
 **Offsets from the centre** are worked out by yt's own functions, on a view of the dataset whose domain begins at 0, and are put where its other fields find them. Patching yt's module would have changed the user's other results.
 Refusing would have been simpler, but the radial velocity is what these runs are loaded for.
 
-**Periodic axes** are yt's, except for the codes whose boundaries it never reads. Trusting it for Athena++ would have wrapped a blast's spheres across open faces.
+**Periodic axes** are yt's, except for the codes whose boundaries it never reads. Trusting it for Athena++ would have wrapped a blast's spheres across open faces. For RAMSES they come from the file's count of coarse cells, which is above 1 along an axis with boundaries.
 
 ## Wrong guesses
 

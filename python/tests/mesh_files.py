@@ -78,7 +78,7 @@ def flash_uniform(path, density, ranks):
     return yt.load(path)
 
 
-def ramses(folder, number=1, a=None):
+def ramses(folder, number=1, a=None, coarse_cells=(1, 1, 1)):
     """An octree of 4³ root cells, whose lowest corner is refined twice. Every cell has another density.
 
     With an expansion factor `a` it is cosmological. Its own number for the time then rises, but times its unit falls.
@@ -100,14 +100,14 @@ def ramses(folder, number=1, a=None):
     def whole(*numbers):
         return [np.int32(each) for each in numbers]
 
-    tree = [*whole(1, 3, [1, 1, 1], 4, 99, 0, counts.sum()), 1.0, *whole([1, 1, 1]), 0.0, 0.0, 0.0]
+    tree = [*whole(1, 3, coarse_cells, 4, 99, 0, counts.sum()), 1.0, *whole([1, 1, 1]), 0.0, 0.0, 0.0]
     tree += [np.zeros(4), np.zeros(4), *whole([0, 0]), *map(np.zeros, (3, 7, 5, 1))]
     tree += [*whole(0 * counts, 0 * counts, counts, [0] * 40, [0] * 5), np.bytes_(f"{'hilbert':128}"), [0.0, 1.0]]
     tree += whole(1, 1, 1)
     gas, densities = [*whole(1, 5, 3, 4, 0), 1.4], iter(np.arange(1.0, 99))
     for level, centres in enumerate(octs):
         links = [np.zeros(counts[level], np.int32)]
-        tree += [*links * 3, *centres, *links * 31]
+        tree += [*links * 3, *centres + (np.c_[list(coarse_cells)] - 1) / 2, *links * 31]
         gas += whole(level + 1, counts[level])
         for _ in range(8):
             gas += [np.fromiter(densities, float, counts[level]), *np.ones((4, counts[level]))]

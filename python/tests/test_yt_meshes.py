@@ -243,6 +243,11 @@ def test_athena_is_periodic_only_if_the_user_says_so(tmp_path):
     assert dataset_of(from_yt(run, DENSITY))["periodic"] == "xy"
 
 
+def test_ramses_is_periodic_where_its_file_has_no_boundary(tmp_path):
+    assert dataset_of(from_yt(ramses(tmp_path), DENSITY))["periodic"] == "xyz"
+    assert dataset_of(from_yt(ramses(tmp_path, 2, coarse_cells=(1, 1, 3)), DENSITY))["periodic"] == "xy"
+
+
 def test_athenas_logarithmic_radii_load_or_ask_for_a_newer_yt(tmp_path):
     faces = np.geomspace(1, 4, 9), np.linspace(0, np.pi, 9), np.linspace(0, 2 * np.pi, 9)
     run = athena(tmp_path / "a.athdf", faces, {"rho": 0 * CUBE + 2}, "spherical_polar")

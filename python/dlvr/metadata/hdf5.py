@@ -29,7 +29,7 @@ def require_no_mesh_blocks(file: Any) -> None:
     if any(mark in file or mark in file.attrs for mark in _MESH_BLOCK_MARKS):
         raise BadVolume(
             "it holds a list of mesh blocks, not a volume. yt puts them together: "
-            "client.upload(NAME, dlvr.from_yt(yt.load(FILE), FIELD, level))"
+            "client.upload(NAME, dlvr.from_yt(yt.load(FILE), FIELD))"
         )
 
 

@@ -49,6 +49,10 @@ def _no_equal_cells(problem: str) -> BadVolume:
 
 
 def _periodic_axes(dataset: Any, is_cosmological: bool) -> str:
+    if dataset.dataset_type == "ramses" and not dataset._force_periodicity:
+        # yt presumes these periodic too. But RAMSES adds a coarse cell beyond each face that is not.
+        coarse_cells = dataset.index.domains[0].amr_header["nx"]
+        return "".join(axis for axis, count in zip("xyz", coarse_cells, strict=True) if count == 1)
     is_presumed = not _PRESUMED_PERIODIC.isdisjoint(kind.__name__ for kind in type(dataset).__mro__)
     is_stated = dataset._force_periodicity or "periodicity" in getattr(dataset, "specified_parameters", {})
     if is_presumed and not (is_stated or is_cosmological):
