@@ -5,6 +5,7 @@ export const GRACE_MS = 200;
 // A timer on a busy machine fires late, so it is set this far inside the grace.
 const REPORTING_MS = 50;
 const MIN_LIMIT_MS = 100;
+export const MOST_LIMIT_MS = 600000;
 const LEAST_PATIENCE_MS = 200;
 const RECONNECT_MS = 1000;
 /** @type {Notice} */
@@ -26,6 +27,7 @@ const BLOCKED = {
  * @property {FrameRequest} request
  * @property {number} askedAt
  * @property {boolean} ended
+ * @property {number} [goneMs] How much of its limit had passed when it was last sent.
  * @property {number} [refusals] By gateways without the catalog.
  *
  * @typedef {object} Listener
@@ -200,6 +202,7 @@ export class Feed {
     const ask = this.#awaited;
     if (!ask || this.#socket?.readyState !== WebSocket.OPEN || limitMs < MIN_LIMIT_MS / 2) return;
     const limit_ms = Math.max(limitMs, MIN_LIMIT_MS);
+    ask.goneMs = ask.request.limit_ms - limit_ms;
     this.#socket.send(JSON.stringify({ ...requestOf(ask.request), limit_ms, seq: ask.seq }));
     this.#answerDue = Math.min(this.#answerDue, deadlineOf(ask) - REPORTING_MS);
   }
@@ -230,6 +233,8 @@ export class Feed {
       if (ask.refusals < this.#gateways.urls.length) return this.#moveOn();
     }
     if (notice.status === "refused") this.#unansweredSince = undefined;
+    // The gateway knew only of what was left of the limit.
+    notice.retry_limit_ms &&= Math.min(notice.retry_limit_ms + (ask?.goneMs ?? 0), MOST_LIMIT_MS);
     if (ask) this.#fail(ask, notice);
   }
 

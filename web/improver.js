@@ -1,11 +1,10 @@
-import { requestOf } from "./feed.js";
+import { MOST_LIMIT_MS, requestOf } from "./feed.js";
 import { pause } from "./gateways.js";
 import { MISSING } from "./levels.js";
 import { readManifest } from "./png.js";
 
 // With a limit of over 5 s, a frame's passes wait behind all interactive work.
 const FIRST_LIMIT_MS = 8000;
-const MOST_LIMIT_MS = 600000;
 const GROWTH = 4;
 const REST_MS = 1000;
 const BUSY_REST_MS = 10000;

@@ -24,7 +24,7 @@ _GRACE_S = 0.15
 
 # What a gateway keeps in hand covers so long a delay, and so large a share of a long limit.
 _SLIGHT_MS, _SLIGHT_SHARE = 50, 0.01
-_DIALLING_SLACK = 1.25
+_GONE_SLACK = 1.25
 
 # A gateway that has failed may be restarting, so it is asked again. If none has ever answered, the address is more
 # likely to be wrong, and a long limit is not waited out.
@@ -108,7 +108,7 @@ class Race:
         self._check = check
         self._failures: dict[str, object] = {}  # Each gateway's last.
         self._awaited: set[str] = set()
-        self._dialling_ms: dict[str, int] = {}  # What text_of() has taken off the limit.
+        self._gone_ms: dict[str, int] = {}  # How much less than the caller's limit each gateway was given.
         self._refusal: Refused | None = None
         self._last_resort: Refused | None = None  # Of a gateway without the catalog.
         self._over = False
@@ -126,7 +126,7 @@ class Race:
         limit_ms, left_ms = request["limit_ms"], self._left_ms()
         if limit_ms - left_ms > max(_SLIGHT_MS, _SLIGHT_SHARE * limit_ms):
             request = request | {"limit_ms": max(left_ms, SHORTEST_LIMIT_MS)}
-        self._dialling_ms[url] = int(limit_ms - request["limit_ms"])
+        self._gone_ms[url] = int(self._request["limit_ms"] - request["limit_ms"])
         return to_json(request)
 
     def deliver(self, outcome: Frame | DlvrError | None) -> None:
@@ -142,8 +142,8 @@ class Race:
         if refusal.lacks_catalog:
             self._last_resort = refusal
             return self.give_up_on(url, refusal)
-        if refusal.retry_limit_ms and (dialling_ms := self._dialling_ms.get(url)):  # The next try may need it too.
-            suggested = min(refusal.retry_limit_ms + math.ceil(_DIALLING_SLACK * dialling_ms), LONGEST_LIMIT_MS)
+        if refusal.retry_limit_ms and (gone_ms := self._gone_ms.get(url)):  # The next try may need it too.
+            suggested = min(refusal.retry_limit_ms + math.ceil(_GONE_SLACK * gone_ms), LONGEST_LIMIT_MS)
             message = str(refusal).replace(f" {refusal.retry_limit_ms} ms", f" {suggested} ms")
             refusal = Refused(
                 {"reason": refusal.reason, "message": message, "retry_limit_ms": suggested}, refusal.status

@@ -231,6 +231,26 @@ def test_measuring_a_distant_link_comes_off_the_limit_and_is_cut_short(render, s
     assert [call for call in calls if "/v1/filler/" in call] == ["/v1/filler/0"]
 
 
+def test_a_second_gateway_suggests_no_shorter_limit_than_the_callers(stand_in, monkeypatch, tmp_path):
+    def dying(method, path, body):
+        time.sleep(method == "POST")
+        return HANG_UP if method == "POST" else (200, b"[]")
+
+    def refusing(method, path, body):
+        if method == "GET":
+            return 200, b"[]"
+        ms = json.loads(body)["limit_ms"] + 100
+        return 503, json.dumps({"reason": "no_time", "message": f"a limit of {ms} ms", "retry_limit_ms": ms}).encode()
+
+    urls = [stand_in(dying), stand_in(refusing)]
+    with pytest.raises(dlvr.Refused) as refused:
+        dlvr.Client(urls, "t").render(REQUEST)
+    assert refused.value.retry_limit_ms > REQUEST["limit_ms"]
+    monkeypatch.setenv("DLVR_TOKEN", "t")
+    options = "--url", ",".join(urls), "--dataset", "nova", "--limit-ms", 10_000, "-o", tmp_path / "frame.png"
+    assert int(re.search(r"limit of (\d+) ms", run_dlvr("render", *options, check=False).stderr)[1]) > 10_000
+
+
 def test_a_suggested_limit_allows_for_measuring_the_link(stand_in, monkeypatch, tmp_path):
     refusal = {"reason": "no_time", "message": "try a limit of 15000 ms", "retry_limit_ms": 15_000}
     gateway = stand_in(slow_to_measure((503, json.dumps(refusal).encode()), []))
