@@ -19,6 +19,7 @@ import websocket
 import dlvr
 from harness import Cluster, Json, StartCluster, manifest_of, pause_together, wait_for
 from harness import dlvr as run_dlvr
+from promises import REFUSAL_S
 from recording import Exchange, User
 from uploads import Noise
 
@@ -285,10 +286,15 @@ def test_an_export_that_fills_the_gateways_link_lets_other_users_floors_pass(sta
     assert -1 not in levels_in_time(frame_beside_an_export(start_cluster, 5000))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a floor cannot pass what the kernels have taken")
-def test_a_short_frame_is_drawn_beside_an_export_that_fills_the_gateways_link(start_cluster: StartCluster) -> None:
-    for _ in range(12):  # On up to one cluster in three, the frame gets through.
-        assert -1 not in levels_in_time(frame_beside_an_export(start_cluster, 200))
+def test_a_short_frame_beside_such_an_export_is_whole_or_refused_in_time(start_cluster: StartCluster) -> None:
+    """That the refusal should not be needed is an expected failure in the scheduler's known_issues_test.cpp."""
+    frame = frame_beside_an_export(start_cluster, 200)
+    assert frame.ending
+    if frame.ending.status == "refused":
+        assert frame.ending.fields["reason"] == "no_time" and frame.ending.fields["retry_limit_ms"] > 200
+        assert frame.ending.at < frame.sent_at + REFUSAL_S
+    else:
+        assert -1 not in levels_in_time(frame)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no notice can pass a PNG that has begun")

@@ -115,5 +115,44 @@ TEST_F(KnownIssues, HoldersThatAreAlwaysSlowerThanTheyReportGetEverySketchAdmitt
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
 }
 
+// All of an export's detail is ordered at once, and its answers queue on the way in, where no sketch can pass them.
+TEST_F(KnownIssues, AnExportThatFillsTheGatewaysLinkGetsAShortFrameRefused) {
+  constexpr double kBytesPerSecond = 1.25e6;
+  LinkModel& link = scheduler.fleet().link;
+  link.set_peak(kBytesPerSecond);
+  Ranking ranking = ranked_view->ranking();
+  for (RankedBlock& block : ranking) block.pixels = 50'000;
+  const auto small_view = std::exchange(
+      ranked_view,
+      std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking, 0, 0, Size{320, 320}));
+  const FrameRequest wish{
+      .limit_ms = 600'000, .view = {.width = 320, .height = 320, .camera = kTestCamera}, .full_detail = true};
+  scheduler.request(scheduler.open("", *this, now), wish, timestep, 1, now, now);
+
+  // Holders answer at once, and the link carries their answers in turn.
+  Time free_at = now;
+  std::vector<std::pair<Time, Time>> ways;  // By task: from when to when.
+  const auto carry_for = [&](Duration duration) {
+    for (const Time end = now + duration; now < end; run_for(Scheduler::kTick, none_answers)) {
+      for (const SentTask& task : std::span(sent).subspan(ways.size()))
+        ways.emplace_back(now, free_at = std::max(free_at, now) + from_seconds(task.task.bytes / kBytesPerSecond));
+      if (now < free_at) link.note_bytes(kBytesPerSecond * to_seconds(Scheduler::kTick), now);
+      for (const SentTask& task : open_tasks()) {
+        if (now < ways[task.index].second) continue;
+        link.note_queue(task.holder, now - ways[task.index].first, now);
+        answer(task);
+      }
+    }
+  };
+  while (std::ranges::count(sent, true, [](const SentTask& task) { return task.answered && task.finest() == 0; }) < 2)
+    carry_for(50ms);
+  ranked_view = small_view;
+  request(2, 200);
+  carry_for(400ms);
+  ASSERT_FALSE(kinds_for(2).empty());
+  const Received::Kind ending = kinds_for(2).back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
+}
+
 }  // namespace
 }  // namespace dlvr
