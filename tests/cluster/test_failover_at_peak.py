@@ -52,11 +52,13 @@ def test_every_client_has_a_picture_in_time(
             others += [pool.submit(record.post, view, 1 + n % 2) for n in range(2)]
             after = browser.wait_for_frame(before["seq"])
             command.result()
-            requests = [after, manifest_of(file.read_bytes())["request"], *(one.result().request for one in scripts)]
-    assert all(request["limit_ms"] < LIMIT_MS for request in requests)
+            moved = [manifest_of(file.read_bytes()), *(one.result().manifest for one in scripts)]
+    assert all(request["limit_ms"] < LIMIT_MS for request in (after, *(manifest["request"] for manifest in moved)))
     assert "late" not in browser.states
     assert {other.result().ending.status for other in others} == {"final"}
     assert list(check_time(record)) == []
+    for manifest in *moved, *(frame.fields for other in others for frame in other.result().frames):
+        assert -1 not in manifest["blocks"]["level"]
 
 
 def test_pythons_users_of_one_gateway_spread_over_all_the_others() -> None:

@@ -22,9 +22,9 @@ using TaskId = uint32_t;   // Unique within one frame.
 
 // A holder does urgent work first and background work last, and within each kind, earlier deadlines first.
 enum class Priority : uint8_t {
-  urgent,      // Sketches. In a gateway's forecasts, backups near a deadline too.
-  pressing,    // In an order, those backups. In forecasts, normal work that is due soon, which is ordered as normal.
-  normal,      // Refinement.
+  urgent,    // Sketches. In a gateway's forecasts, backups near a deadline too.
+  pressing,  // Sketches that can wait. In an order, those backups too, and in forecasts, normal work that is due soon.
+  normal,    // Refinement.
   background,  // Refinement and heavy sketches with a long limit, and work beyond its user's share.
   patient,     // Background work that is not due soon, told apart for the same reason. It is ordered as background.
 };
@@ -79,6 +79,9 @@ struct Task {
   float bytes = 0;              // Of the result, as the gateway expects them.
   std::vector<Lender> lenders;  // If there are any, its blocks are borrowed from them, the first one first.
   std::vector<Fingerprint> colour_fingerprints;  // As `fingerprints`, if its subject has colours.
+  // So many other holders are drawing this urgent work too. Holders take first tries first, then second ones, and so
+  // on. Otherwise a fleet that has slowed down would draw each sketch on every holder, one after another.
+  uint32_t repeat = 0;
 };
 
 // What a holder spends on a task besides drawing it: messages, look-ups and set-up.
@@ -114,7 +117,7 @@ enum class ResultKind : uint8_t {
   drawn,       // The last of it.
   declined,    // By the holder's measurements, the rest could not be drawn in time.
   absent,      // A copy is absent or damaged.
-  unreadable,  // The holder's disk failed a read, which may pass.
+  unreadable,  // The holder's disk failed a read, or it cannot reach a lender of its colours. Either may pass.
 };
 
 struct TaskResult {

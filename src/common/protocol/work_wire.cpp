@@ -106,6 +106,7 @@ void encode_task(const Task& task, wire::Task& message) {
   message.set_effort(task.effort);
   message.set_thrifty(task.thrifty);
   message.set_bytes(task.bytes);
+  message.set_repeat(task.repeat);
   for (const Lender& lender : task.lenders) {
     wire::Lender& added = *message.add_lenders();
     added.set_name(lender.name);
@@ -174,7 +175,8 @@ Task decode_task(const wire::Task& message, const Subject& subject) {
           .thrifty = message.thrifty(),
           .bytes = static_cast<float>(bounded(message.bytes(), kMostBytes)),
           .lenders = decode_lenders(message),
-          .colour_fingerprints = {message.colour_fingerprints().begin(), message.colour_fingerprints().end()}};
+          .colour_fingerprints = {message.colour_fingerprints().begin(), message.colour_fingerprints().end()},
+          .repeat = message.repeat()};
 }
 
 }  // namespace

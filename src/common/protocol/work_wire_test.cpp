@@ -30,7 +30,8 @@ Order sample_order(int look = 0) {
                        .end_stripe = 13,
                        .effort = 5e6,
                        .thrifty = true,
-                       .bytes = 4096};
+                       .bytes = 4096,
+                       .repeat = 2};
   Task of_region = of_blocks;
   of_region.levels = std::make_shared<const std::vector<Level>>(std::vector<Level>{1, 2, 3, kMissing});
   of_region.region = 1;
@@ -42,7 +43,7 @@ Order sample_order(int look = 0) {
 
 auto fields_of(const Task& task) {
   return std::tie(task.id, task.priority, task.time_left, task.blocks, *task.levels, task.region, task.fingerprints,
-                  task.stripes, task.first_stripe, task.end_stripe, task.effort, task.thrifty, task.bytes);
+                  task.stripes, task.first_stripe, task.end_stripe, task.effort, task.thrifty, task.bytes, task.repeat);
 }
 
 TEST(WorkWire, AnOrderArrivesAsItWasSent) {

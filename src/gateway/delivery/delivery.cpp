@@ -222,7 +222,8 @@ bool Delivery::put(FrameId id, Png png, const Source& source, Time now) {
   // No event rests on the link's width, since a client that once read slowly has made it seem narrow.
   const Duration delivery =
       now - source.taken + link_of(frame).known_time_to_send(source.says_time_is_up ? 0 : png.bytes);
-  if (source.has_timeouts && source.taken < frame.ticket.due - kStallAllowance - 2 * delivery) {
+  if ((source.has_timeouts || source.says_time_is_up) &&
+      source.taken < frame.ticket.due - kStallAllowance - 2 * delivery) {
     reserve(frame, png.bytes);
     return false;
   }

@@ -445,5 +445,16 @@ TEST_F(DeliveryTest, TheEventsOfLostBlocksCountThoughEarlierSketchesWereSmall) {
   EXPECT_GT(lacking, 0s);
 }
 
+TEST_F(DeliveryTest, NoEventMaySayThatTimeIsUpBeforeItIsThoughNoWorkIsOut) {
+  const FrameId frame = ask(open(kWide));
+  const auto is_kept_at = [&](Duration age) {
+    now = kStart + age;
+    const Png png{1000, [](bool) { return std::string(1000, 0); }};
+    return delivery.put(frame, png, {.taken = now, .says_time_is_up = true}, now);
+  };
+  EXPECT_FALSE(is_kept_at(1500ms));
+  EXPECT_TRUE(is_kept_at(1950ms));
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -23,12 +23,11 @@ int milliseconds_between(Time from, Time to) { return (to - from) / std::chrono:
 
 Excuse excuse_of_running(const Attempt& attempt) { return attempt.is_hopeless ? Excuse::hopeless : Excuse::full; }
 
-// A sketch's second tries wait for all first ones, or each holder would draw every sketch in turn. Only in a frame's
-// last second do they not. They pass all detail, as do a later pass's backups.
-Priority as_ordered(const Task& task, bool is_sketch, bool doubles_urgent) {
-  if (task.priority == Priority::urgent)
-    return is_sketch && (!doubles_urgent || is_hurried_sketch(task)) ? Priority::urgent : Priority::pressing;
-  return std::clamp(task.priority, is_sketch ? Priority::pressing : Priority::normal, Priority::background);
+// A later pass's backups pass all other detail, but never an urgent sketch.
+Priority as_ordered(Priority priority, bool is_sketch) {
+  if (is_sketch) return std::min(priority, Priority::background);
+  return priority == Priority::urgent ? Priority::pressing
+                                      : std::clamp(priority, Priority::normal, Priority::background);
 }
 
 }  // namespace
@@ -58,8 +57,6 @@ DrawingId Dispatcher::add_part(const Piece& part, DrawingId whole) {
 void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time now) {
   assigner_.book(sharing, now);
   Drawing& drawing = drawings_[id];
-  StripeMask urgent = 0;
-  for (const size_t n : drawing.attempts) urgent |= attempts_[n].priority == Priority::urgent ? attempts_[n].owed : 0;
   const bool is_first = drawing.attempts.empty() && !is_hedge;
   for (const Share& share : sharing.shares) {
     Task task = assigner_.task_for(drawing.estimate, drawing.levels, share);
@@ -94,9 +91,23 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
       fleet_.prices.note_ordered(task.effort / assigner_.capacity());
     frame_.totals.ordered += task.effort;
     if (is_hedge) frame_.totals.hedged += task.effort;
-    task.priority = as_ordered(task, is_sketch_, (task.stripes & ~urgent) == 0);
+    task.priority = as_ordered(task.priority, is_sketch_);
+    // In a frame's last second, any try may be the one that saves it.
+    if (task.priority == Priority::urgent && !is_hurried_sketch(task))
+      task.repeat = urgent_tries(drawing, task.stripes) - 1;
     frame_.outgoing.tasks[{share.by.holder, drawing.estimate.cuts.grid}].push_back(std::move(task));
   }
+}
+
+uint32_t Dispatcher::urgent_tries(const Drawing& drawing, StripeMask stripes) const {
+  uint32_t fewest = UINT32_MAX;
+  for (StripeMask left = stripes; left; left &= left - 1) {
+    const auto draws_it = [&](size_t n) {
+      return attempts_[n].priority == Priority::urgent && (attempts_[n].owed & left & -left);
+    };
+    fewest = std::min<uint32_t>(fewest, std::ranges::count_if(drawing.attempts, draws_it));
+  }
+  return fewest;
 }
 
 double Dispatcher::effort_bias() const {
@@ -311,7 +322,7 @@ void Dispatcher::note_absent(const Attempt& attempt, std::vector<BlockId> lackin
   } else if (!attempt.has_lost_colours &&
              (piece.size() == 1 || std::ranges::all_of(ranked_view_.entries(piece), is_lacking))) {
     drawing.failures.push_back({EventKind::failure, attempt.holder, attempt.sent, now});
-  } else if (now + shortest_try > times_.finish) {
+  } else if (now + shortest_try > times_.last_cut()) {
     drawing.failures.push_back({EventKind::timeout, attempt.holder, attempt.sent, Time::max(), attempt.priority,
                                 std::min(Excuse::early, excuse_of_running(attempt)), std::move(lacking)});
   }

@@ -135,6 +135,8 @@ class Dispatcher {
   std::vector<Event> unsent_events(const std::vector<DrawingId>& ids) const;
 
  private:
+  // How many are under way for whichever of these stripes has the fewest.
+  uint32_t urgent_tries(const Drawing& drawing, StripeMask stripes) const;
   StripeMask left_by(DrawingId id, bool counts_doubted) const;
   // Whether all the holders of some block's colours have failed, or lack them.
   bool has_lost_colours(const Piece& piece) const;

@@ -213,7 +213,7 @@ void FrameWork::lose(HolderId holder, Time now) {
   }
 }
 
-// A pass that is too much as a whole gives way to a smaller one, while there is time for that.
+// A pass that is too much as a whole gives way to a smaller one, if there is time for any.
 void FrameWork::tick(Time now) {
   const FrameTimes& times = frame_.times;
   // Repair keeps a moved copy for some seconds, which is enough only for an interactive frame.
@@ -227,9 +227,8 @@ void FrameWork::tick(Time now) {
     withdraw_sketch(now);
     begin_sketch(planner_.plan({.grid = sparsest()}, terms_for(priority, now)), now);
   }
-  // A hurried frame has no time to mend such a pass either, and its retries would keep holders from others' sketches.
-  const bool is_hurried = kept_ && !kept_->has_holes && times.is_hurried();
-  if (finer_ && finer_->is_failing() && (is_hurried || times.finish - now > 2 * (times.finish - times.rescue()))) {
+  // To mend such a pass would flood holders with retries, and keep them from others' sketches.
+  if (finer_ && finer_->is_failing()) {
     spdlog::debug("gave up a pass: {}", finer_->summary(now));
     too_much_ = planner_.plan(finer_->plan().cuts, terms_for(Priority::normal, now)).demand;
     finer_.reset();
@@ -255,8 +254,8 @@ std::optional<Picture> FrameWork::take_picture(Time now) {
   if (taken_) return std::nullopt;
   const bool has_overtime = !kept_ && sketch_ && now >= frame_.times.finish &&
                             now < frame_.times.finish + FrameTimes::kOvertime && sketch_->is_being_drawn();
-  const bool is_cut = !has_overtime && cut_at_ < last_cut() &&
-                      now >= std::clamp(cut_at_ + kShortestReplan / 2, frame_.times.finish, last_cut());
+  const bool is_cut = !has_overtime && cut_at_ < frame_.times.last_cut() &&
+                      now >= std::clamp(cut_at_ + kShortestReplan / 2, frame_.times.finish, frame_.times.last_cut());
   if (is_cut) cut_at_ = now;
   std::optional<Picture> sketch;
   if (sketch_ && (sketch_->is_over() || is_cut)) sketch = sketch_->picture(now);
@@ -318,7 +317,7 @@ void FrameWork::adopt(const Picture& picture, Time now) {
 bool FrameWork::is_over() const {
   if (taken_) return false;
   if (!sketch_ && !finer_) return !refine_at_;
-  return cut_at_ >= last_cut();
+  return cut_at_ >= frame_.times.last_cut();
 }
 
 // Whether a visible block has lost all of its holders, or those blocks together a tenth of theirs. Work that was never

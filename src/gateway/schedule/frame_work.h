@@ -83,8 +83,6 @@ class FrameWork {
     return {priority, now, frame_.times.safe(now), frame_.times.finish, frame_.seed};
   }
   Priority background(Time now) const { return priority_when_due_in(frame_.times.finish - now, Priority::background); }
-  // The deadline may rest on a cautious guess. So a pass that has no picture then goes on while its time surely lasts.
-  Time last_cut() const { return std::max(frame_.times.finish, frame_.times.earliest_timeout); }
   RayGrid sparsest() const;
   double margin_for(RayGrid grid) const;
   double error_of(const Shown& shown) const { return planner_.error_of(shown.cuts) + shown.added_error; }

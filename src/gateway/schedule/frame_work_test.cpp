@@ -196,6 +196,20 @@ TEST_F(HolderFaults, AFullDetailFrameKeepsTryingUntilItsTimeIsUp) {
   EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
 }
 
+TEST_F(HolderFaults, AFullDetailFrameGetsTheBlocksOfHoldersThatReturnWhileItIsDrawn) {
+  const FrameRequest wish{
+      .limit_ms = 600'000, .view = {.width = 320, .height = 320, .camera = kTestCamera}, .full_detail = true};
+  for (const bool come_back : {false, true}) {
+    for (HolderId id = 0; id < kCopies; ++id) kill(id);
+    scheduler.request(stream, wish, timestep, std::nullopt, now, now);
+    run_for(1s, only_draw([](const SentTask& task) { return task.finest() > 0; }));
+    for (HolderId id = 0; come_back && id < kCopies; ++id) set_standing(scheduler.fleet(), id, Standing::well);
+    const Manifest& manifest = run_to_end(all_draw);
+    EXPECT_EQ(std::ranges::count(manifest.levels, 0) == 64, come_back);
+    EXPECT_EQ(manifest.events.empty(), come_back);
+  }
+}
+
 TEST_F(HolderFaults, AFrameThatHadOnlyItsSketchIsRefinedOnceTheLoadHasPassed) {
   for (HolderId id = 0; id < kTestHolders; ++id)
     scheduler.fleet().note_load(id, {.speed = 1e7, .backlog_s = {0, 9, 9, 9}}, now);

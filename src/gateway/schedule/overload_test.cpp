@@ -161,5 +161,31 @@ TEST_F(Overload, ALaggingLoopDrawsOnlySoManyOfTheFramesThatItCannotRefuseInTime)
   EXPECT_EQ(std::ranges::count(kinds_for(1), Received::refusal), 21);
 }
 
+TEST_F(Overload, APassThatIsWidelyHandedBackNearTheEndSendsNoRetries) {
+  request(1);
+  run_for(1300ms, only_draw([](const SentTask& task) {
+            return task.finest() == kCoarsest && task.task.priority == Priority::urgent;
+          }));
+  for (const SentTask& task : open_tasks()) answer(task, ResultKind::declined);
+  const size_t before = sent.size();
+  run_for(50ms, none_answers);
+  for (const SentTask& task : std::span(sent).subspan(before)) EXPECT_NE(pass_of(task.task.id), 1);
+}
+
+// Its first tries are lost with the holders' connections, so the pass does not count as handed back.
+TEST_F(Overload, NoHolderIsSentABackupMoreThanOnceAtEachPriority) {
+  request(1);
+  run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
+  for (HolderId id = 0; id < kTestHolders; ++id) scheduler.lose(id, now);
+  const size_t first_retry = sent.size();
+  run_to_end([](const SentTask&) { return ResultKind::declined; });
+  std::map<std::tuple<HolderId, Index3, Priority>, int> backups;
+  for (const SentTask& task : std::span(sent).subspan(first_retry)) {
+    if (task.finest() < kCoarsest) continue;
+    EXPECT_EQ((++backups[{task.holder, task.task.blocks.low, task.task.priority}]), 1);
+  }
+  EXPECT_FALSE(backups.empty());
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -95,6 +95,7 @@ void Pass::note_change(DrawingId id) {
 
 void Pass::take(HolderId holder, TaskResult result, Time now) {
   if (const std::optional<DrawingId> id = dispatcher_.take(holder, std::move(result), now)) note_change(*id);
+  if (terms_.full_detail && is_over()) reopen_for_returned_holders();
 }
 
 void Pass::lose(HolderId holder, Time now) {
@@ -116,6 +117,21 @@ void Pass::tick(Time now) {
     const bool is_due = now >= slots_[*id].next_try;
     if (is_due) reviews += 1 + dispatcher_.drawing(slots_[*id].planned).estimate.piece.size() / kBlocksPerReview;
     id = !slots_[*id].is_open || (is_due && review(*id, now)) ? troubled_.erase(id) : std::next(id);
+  }
+}
+
+// A pass in full detail can take minutes, and outlast the absence of the holders that a piece was given up for.
+void Pass::reopen_for_returned_holders() {
+  for (SlotId id = 0; id < slots_.size(); ++id) {
+    Slot& slot = slots_[id];
+    const Drawing& planned = dispatcher_.drawing(slot.planned);
+    if (slot.is_split || planned.is_complete()) continue;
+    const Piece& piece = planned.estimate.piece;
+    if (piece.size() > 1 ? dispatcher_.assigner().is_lost(piece) : dispatcher_.candidates(slot.planned).empty())
+      continue;
+    slot.is_open = true;
+    ++open_slots_;
+    troubled_.insert(id);
   }
 }
 
@@ -320,12 +336,15 @@ std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
       sharing.finish > (is_planned && (unclaimed || terms_.is_sketch) ? times_.finish : times_.safe(now))) {
     // What nobody is drawing is sent if it has any hope, where all else is a hole or a coarser level with no excuse.
     const bool is_owed = is_planned && (terms_.full_detail || planned.excuse() != Excuse::full);
-    if (!unclaimed || !(is_last_resort || is_owed)) return std::nullopt;
-    sharing = assigner.share(estimate, unclaimed, all, priority, now);
+    // A backup is not sent back to holders that have declined it, since that takes the time that they lack.
+    const std::vector<Drawer>& hopeful = is_owed || terms_.is_sketch ? all : drawers;
+    if (!unclaimed || !(is_last_resort || is_owed) || hopeful.empty()) return std::nullopt;
+    sharing = assigner.share(estimate, unclaimed, hopeful, priority, now);
     const auto is_feasible = [&](const Share& share) {
       const Duration trip = frame_.fleet.holders()[share.by.holder].round_trip;
       const Duration least = is_last_resort ? from_seconds(share.seconds) : sharing.soonest - now - trip;
-      return least <= frame_.fleet.tuning.overshoot * (times_.finish - now - trip);
+      const Time end = is_last_resort ? times_.finish : times_.last_cut();
+      return least <= frame_.fleet.tuning.overshoot * (end - now - trip);
     };
     if (!std::ranges::all_of(sharing.shares, is_feasible) && !(is_planned && planned.excuse() == Excuse::none))
       return std::nullopt;

@@ -79,6 +79,7 @@ class Pass {
   void note_change(DrawingId id);
   const Drawing* best_of(const Slot& slot) const;
   bool can_improve(const Slot& slot) const;
+  void reopen_for_returned_holders();
   void insure(Time now);
   bool owes_a_try(const Slot& slot) const;
   void try_for_latecomers(Time now);

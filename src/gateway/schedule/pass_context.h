@@ -22,6 +22,9 @@ struct FrameTimes {
   std::optional<Time> last_joined;  // If it draws for other frames, which then set its times: when the last came.
   Time surely_up;                   // As in Delivery.
 
+  // `finish` may rest on a cautious guess, or make way for another frame's PNG. So only work that cannot be done by
+  // this is a timeout, and a pass that has no picture goes on until then.
+  Time last_cut() const { return std::max(finish, earliest_timeout); }
   bool is_hurried() const { return finish - arrived < 3 * kHiccup; }
   // From here on, whatever is still out gets a backup.
   Time rescue() const {

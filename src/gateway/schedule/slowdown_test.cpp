@@ -32,14 +32,16 @@ class Slowdown : public ScriptedScheduler {
   }
 
  private:
-  // For one tick, on the most urgent task that it got first. It reports its new speed after 100 ms.
+  // For one tick, on the task that a real holder would take. It reports its new speed after 100 ms.
   void work(HolderId holder, double speed) {
     std::vector<SentTask> queue = open_tasks();
     std::erase_if(queue, [&](const SentTask& task) { return task.holder != holder; });
-    std::ranges::stable_sort(queue, {}, [](const SentTask& task) { return task.task.priority; });
+    std::ranges::stable_sort(
+        queue, {}, [](const SentTask& task) { return std::tuple(task.task.priority, task.task.repeat, task.frame); });
     HolderLoad load{.speed = speed, .usual_speed = speed};
     for (const SentTask& task : queue) {
-      for (int later = static_cast<int>(task.task.priority); later < kPriorities; ++later)
+      for (int later = static_cast<int>(task.task.repeat ? Priority::pressing : task.task.priority);
+           later < kPriorities; ++later)
         load.backlog_s[later] += (task.task.effort - done_[task.index]) / speed;
     }
     if (now >= kTestStart + 100ms) scheduler.fleet().note_load(holder, load, now);

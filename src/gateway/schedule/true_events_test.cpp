@@ -140,9 +140,9 @@ TEST_F(TrueEvents, AHolderThatCannotReachTheLendersOfItsColoursHasFailedAndAnoth
   EXPECT_THAT(manifest.events, testing::Each(testing::Field(&Event::kind, EventKind::failure)));
 }
 
-// One block takes 1.5 s on any holder, which fits the frame's own time, but not what the large frame leaves of it.
+// One block takes its holders 1.8 s, which fits the frame's own time, but not what the large frame leaves of it.
 TEST_F(TrueEvents, WorkThatFitsIsNoTimeoutForBeingHandedBackBesideALargeFrame) {
-  scheduler.fleet().link.set_peak(30e6);
+  scheduler.fleet().link.set_peak(20e6);
   png_bytes = 200'000;
   Ranking ranking = made_up_ranking(timestep.facts->geometry, 64, 1);
   ranking.front().effort[0] = 2e6;

@@ -43,6 +43,13 @@ size_t bytes_of_bricks(const Subject& subject, const Task& task) {
   return bytes;
 }
 
+// Results leave at the end of their turn, which a sudden slowdown can make seconds long. So urgent ones wait only for
+// their own frame's.
+bool may_wait_for(const Job& job, const Job& other) {
+  const bool is_of_one_frame = job.requester == other.requester && job.frame == other.frame;
+  return job.task.priority == other.task.priority && (job.task.priority != Priority::urgent || is_of_one_frame);
+}
+
 bool begins_its_task(const Slice& slice) { return slice.stripes & lowest_bits(slice.job->task.stripes, 1); }
 
 }  // namespace
@@ -174,7 +181,9 @@ void DrawQueue::insert(Requester requester, const Order& order, Task task, Time 
     if (fetch.state.is_loaded()) entry.decoded_bytes += fetch.state.decoded_bytes;
   }
   entry.yields_to_sketches = is_pressing;
-  const auto rank = [](const Entry& e) { return std::tuple(e.job->task.priority, e.yields_to_sketches, e.deadline); };
+  const auto rank = [](const Entry& e) {
+    return std::tuple(e.job->task.priority, e.yields_to_sketches, e.job->task.repeat, e.deadline);
+  };
   auto place = entries_.end();
   while (place != entries_.begin() && rank(entry) < rank(*std::prev(place))) --place;
   entries_.insert(place, std::move(entry));
@@ -331,9 +340,8 @@ Turn DrawQueue::start_turn() {
   double room_bytes = most_unsent_bytes() / 2;
   for (Entry& entry : entries_) {
     if (!can_draw(entry)) continue;
-    // Urgent results do not wait for the end of other work.
     const bool is_full = room <= 0 || room_bytes <= 0;
-    if (!turn.slices.empty() && (is_full || entry.job->task.priority != turn.slices[0].job->task.priority)) break;
+    if (!turn.slices.empty() && (is_full || !may_wait_for(*turn.slices[0].job, *entry.job))) break;
     const double per_bit = std::max(entry.effort_per_bit(), 1.0), bytes_per_bit = std::max(entry.bytes_per_bit(), 1.0);
     if (!turn.slices.empty() && per_bit > kLongStripeSeconds * speed()) break;
     // A long task begins with a sample, since its estimate may be far off.
@@ -482,7 +490,7 @@ HolderLoad DrawQueue::load() const {
     const Forecast::Ends ends = forecast.with(entry);
     forecast.accept(entry, ends);
     // The urgent backlog is what a sketch would wait for.
-    const Priority priority = entry.yields_to_sketches
+    const Priority priority = entry.yields_to_sketches || entry.job->task.repeat > 0
                                   ? Priority::pressing
                                   : priority_when_due_in(entry.deadline - reviewed_, entry.job->task.priority);
     for (int later = static_cast<int>(priority); later < kPriorities; ++later) {

@@ -23,7 +23,7 @@ class DrawQueueTest : public testing::Test {
 
   // A task that takes `work` at the usual speed.
   void add(TaskId id, Duration work, Duration time_left, Priority priority = Priority::normal, Requester from = 1,
-           FrameId frame = 1) {
+           FrameId frame = 1, uint32_t repeat = 0) {
     const Task task{.id = id,
                     .priority = priority,
                     .time_left = time_left,
@@ -33,7 +33,8 @@ class DrawQueueTest : public testing::Test {
                     .stripes = kAllStripes,
                     .end_stripe = kStripePeriod,
                     .effort = static_cast<float>(kSpeed * to_seconds(work)),
-                    .bytes = static_cast<float>(kStripePeriod * stripe_bytes)};
+                    .bytes = static_cast<float>(kStripePeriod * stripe_bytes),
+                    .repeat = repeat};
     queue.enqueue(from, {frame, subject, {task}}, now);
     if (reviews) queue.decline_late(now);
   }
@@ -339,6 +340,21 @@ TEST_F(DrawQueueTest, ABackupDisplacesDetailButNoSketch) {
   EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3));
   add(4, 200ms, 500ms, Priority::pressing);
   EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3, 2));
+}
+
+TEST_F(DrawQueueTest, RepeatsOfSketchesWaitForEarlierTriesAndAreNoBacklogOfThose) {
+  add(1, 200ms, 1500ms, Priority::pressing);
+  add(2, 200ms, 2s, Priority::urgent, 1, 2, 2);
+  add(3, 200ms, 3s, Priority::urgent, 1, 3, 1);
+  add(4, 200ms, 4s, Priority::urgent, 1, 4, 0);
+  EXPECT_NEAR(queue.load().backlog_s[static_cast<int>(Priority::urgent)], 0.2, 0.05);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(4, 3, 2, 1));
+}
+
+TEST_F(DrawQueueTest, OneFramesSketchDoesNotWaitForAnothersInItsTurn) {
+  for (const FrameId frame : {1, 1, 2}) add(0, 5ms, 2s, Priority::urgent, 1, frame);
+  EXPECT_EQ(queue.start_turn().slices.size(), 2);
 }
 
 }  // namespace
