@@ -423,6 +423,24 @@ paths:
   /v1/recovery:
     post:
       summary: Start rebuilding the catalog from the holders, as `dlvr recover` does (admin rights)
+      description: After a known loss it gets nowhere until /v1/recovery/holders has been given the list.
+      requestBody:
+        required: false
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                prefer: {type: string, description: "Of rival contents or times, this holder's win."}
+                describe:
+                  type: object
+                  description: For blocks of which no holder has a description. A warning gives their id.
+                  required: [id, name, origin, spacing]
+                  properties:
+                    id: {type: string}
+                    name: {type: string}
+                    origin: {type: array, items: {type: number}, minItems: 3, maxItems: 3}
+                    spacing: {type: array, items: {type: number}, minItems: 3, maxItems: 3}
       responses: &recovery
         "200":
           description: This gateway's latest run. Its `state` is `idle`, `running`, `done` or `failed`.
@@ -430,6 +448,23 @@ paths:
     get:
       summary: How that is getting on (admin rights)
       responses: *recovery
+  /v1/recovery/holders:
+    post:
+      summary: Tell a catalog that was lost which holders the site has (admin rights)
+      description: Nothing is served until each of them is heard or written off. All others are kept out.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                holders: {type: array, items: {type: string}}
+                adopt:
+                  type: array
+                  items: {type: string}
+                  description: These holders' folders, and the restored backup, are this cluster's.
+                went_back: {type: boolean, description: "The catalog was lost, though nothing shows it."}
+      responses: *done
   /v1/recovery/write-offs:
     post:
       summary: Stop waiting for holders, as `dlvr recover --write-off` does (admin rights)
@@ -441,7 +476,10 @@ paths:
               required: [holders]
               properties:
                 holders: {type: array, items: {type: string}}
-                accept_loss: {type: boolean, description: Even if they may have all copies of some blocks.}
+                power_cut:
+                  type: boolean
+                  description: No old image of the catalog was used, so they may lie in three groups.
+                accept_loss: {type: boolean, deprecated: true, description: The same as power_cut.}
       responses: *done
 components:
   securitySchemes:
@@ -501,7 +539,8 @@ components:
           description: >-
             Among others. 400: bad_request, bad_dataset, bad_block, bad_seq, bad_http. 401: no_token, bad_token.
             403: no_rights, bad_origin. 404: no_route.
-            409: other_content, margins_differ, margins_unchecked, dataset_replaced, not_ready, not_recovered, outdated. 413: too_large.
+            409: other_content, margins_differ, margins_unchecked, dataset_replaced, not_ready, not_recovered, sealed, outdated.
+            413: too_large.
             429: too_many_frames, too_many_calls, too_many_bytes, too_many_blocks, too_many_streams,
             too_many_connections, too_many_unread_bytes, too_slow,
             gateway_full. 503: no_time, no_live_copy, recovering, unsettled, outcome_unknown,

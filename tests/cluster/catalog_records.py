@@ -81,12 +81,13 @@ def flip_in(member: Node, stored: bytes, offset: int, bit: int) -> bool:
 
 
 def lose_catalog(cluster: Cluster, restart_holders: bool = False) -> None:
-    """Wipes every member, and brings the cluster back with an empty catalog."""
+    """Wipes every member, and brings the cluster back with an empty catalog. It does not wait for the recovery."""
     for node in cluster.gateways + cluster.catalog:
         node.wipe() if node.role == "catalog" else node.kill()
     for node in cluster.catalog + cluster.gateways + (cluster.holders if restart_holders else []):
         node.restart()
     cluster.wait_until_serving()
+    cluster.list_holders()
 
 
 def planned_holders(cluster: Cluster, dataset: str) -> list[list[str]]:

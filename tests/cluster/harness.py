@@ -266,6 +266,12 @@ class Cluster:
         holders = status.json()["holders"] if status.status == 200 else []
         return sorted(holder["name"] for holder in holders if holder.get("revoked"))
 
+    def list_holders(self) -> None:
+        """Tells a catalog that was lost which holders there are, as `dlvr recover` does, but waits for no recovery."""
+        gateway = next(number for number, node in enumerate(self.gateways) if node.running)
+        holders = {"holders": [holder.id for holder in self.holders]}
+        wait_for(lambda: self.call("POST", "/v1/recovery/holders", holders, gateway=gateway).status < 500, "the list")
+
     def wait_until_serving(self) -> None:
         """Waits until each running gateway is healthy, and sees exactly the running holders that are not revoked."""
 

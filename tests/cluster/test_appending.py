@@ -155,12 +155,16 @@ def test_recovery_brings_appended_timesteps_back(start_cluster):
     for node in cluster.catalog + cluster.gateways:
         node.restart()
     cluster.wait_until_serving()
-    client.append("run", STEPS[3], time=3)
-    assert_has(client, "run", [0, 1, 2, 3])
+    cluster.run("recover")
+    with pytest.raises(dlvr.Refused, match="dlvr dataset copy run"):
+        client.append("run", STEPS[3], time=3)
+    client.copy("run", "later")
+    client.append("later", STEPS[3], time=3)
 
     lose_catalog(cluster)
     cluster.run("recover")
-    assert_has(client, "run", [0, 1, 2, 3])
+    assert_has(client, "run", [0, 1, 2])
+    assert_has(client, "later", [0, 1, 2, 3])
 
 
 def write_records(path, steps, times, units, kind="NETCDF4"):

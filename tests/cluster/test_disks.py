@@ -10,6 +10,7 @@ import numpy.typing as npt
 import pytest
 
 from harness import Cluster, Json, Node, StartCluster, afresh, manifest_of, wait_for
+from test_forgetful_catalog import put_images_back, take_images
 
 Volume = npt.NDArray[np.float32]
 
@@ -241,28 +242,23 @@ def test_a_recreated_dataset_never_shows_the_old_one(start_cluster: StartCluster
     )
 
 
-def test_regions_from_before_a_restore_are_never_drawn(start_cluster: StartCluster) -> None:
-    """The back-up has the dataset, and its blocks are lost, so other voxels can be saved under the same id."""
-    cluster, backup = start_cluster(), "catalog.db"
+def test_regions_from_before_old_images_are_never_drawn(start_cluster: StartCluster) -> None:
+    """The images have the dataset, and its blocks are lost, so other voxels can be saved under the same id."""
+    cluster = start_cluster()
     description = {"shape": [BLOCK * side for side in GRID], "block": BLOCK, "timesteps": 1}
     assert cluster.call("PUT", "/v1/datasets/rot", description).status < 300
-    cluster.back_up(cluster.dir / backup)
+    take_images(cluster)
     ingest(cluster, volume(8))
     wait_for_regions(cluster)
     sleeper = max(cluster.holders, key=lambda holder: len(files([holder], ".region")))
     stale = files([sleeper], ".region")
 
     cluster.down()
-    cluster.restore(cluster.dir / backup)
-    for pack in files(cluster.holders, ".blocks"):
-        pack.unlink()
-    for node in cluster.nodes:
-        if node is not sleeper:
-            node.restart()
-    cluster.wait_until_serving()
-    cluster.run("recover", "--write-off", sleeper.id)  # Or the load would wait for it.
-    ingest(cluster, volume(9))
+    for file in files(cluster.holders, ".blocks") + files(cluster.holders, ".receipts"):
+        file.unlink()
     others = [holder for holder in cluster.holders if holder is not sleeper]
+    put_images_back(cluster, others)
+    ingest(cluster, volume(9))
     for holder in others:
         holder.kill()
     sleeper.restart()

@@ -15,7 +15,7 @@ import numpy as np
 from catalog_records import HOMES
 from harness import DLVR, Cluster, Node, StartCluster, etcdctl, wait_for
 from test_disks import files, flip_bits
-from test_forgetful_catalog import only_these_run, restore
+from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
 from test_unheard_holders import NO_REPAIR, leave_copies_without_receipts
 from uploads import Noise, block_bytes_on, copies_on, drain_as_far_as_it_goes, is_saved, move_copies_off, status_of
 
@@ -33,6 +33,7 @@ def start_from(cluster: Cluster, backup: Path) -> None:
     for node in restarted:
         node.restart()
     cluster.wait_until_serving()
+    cluster.list_holders()
 
 
 def test_a_loader_with_an_old_plan_saves_nothing_on_a_drained_holder(start_cluster: StartCluster) -> None:
@@ -203,13 +204,14 @@ def move_a_copy_since_the_back_up(cluster: Cluster) -> None:
     Noise(cluster, side=1).put_all()
     only_these_run(cluster, cluster.holders)
     cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     cluster.node("h1").snapshot()
     move_copies_off(cluster, cluster.node("h1"))
     cluster.run("drain", "--cancel", "h1")
     cluster.node("h1").roll_back()
 
 
-def test_spare_copies_stay_until_a_restored_catalog_is_recovered(start_cluster: StartCluster) -> None:
+def test_spare_copies_stay_until_a_catalog_that_went_back_is_recovered(start_cluster: StartCluster) -> None:
     """Either copy may be the spare one: h4's goes on record in place of h1's if h4 has less than its share."""
     cluster = start_cluster(*NO_REPAIR)
     move_a_copy_since_the_back_up(cluster)
@@ -221,7 +223,7 @@ def test_spare_copies_stay_until_a_restored_catalog_is_recovered(start_cluster: 
         return [block_bytes_on(cluster.node(name)) for name in ("h1", "h4")]
 
     before = [one, 2 * one]
-    restore(cluster, cluster.holders[:5])
+    put_images_back(cluster, cluster.holders[:5])
     Noise(cluster, side=3, name="swept").put_all()
     assert stored()[1] > before[1]
     cluster.run("dataset delete", "swept")
@@ -286,14 +288,14 @@ def test_a_drain_relies_on_no_holder_that_has_been_let_go(start_cluster: StartCl
 
 def test_no_recovery_waits_for_a_holder_that_died_before_its_drain_ended(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
-    noise = Noise(cluster, side=1)
+    Noise(cluster, side=1, name="older")
     cluster.run("drain", "--no-wait", "h0")
     cluster.node("h0").wipe()
     wait_for(lambda: cluster.call("POST", "/v1/holders/h0/drain/check").json().get("done"), "the drain to end")
     cluster.back_up(cluster.dir / "old.db")
     restore(cluster, cluster.holders[1:])
     cluster.run("recover")
-    noise.put_all()
+    Noise(cluster, side=1).put_all()
 
 
 def test_a_check_of_a_long_series_ends_before_the_command_gives_up(start_cluster: StartCluster) -> None:
@@ -330,7 +332,7 @@ def test_no_drain_ends_while_its_absent_holder_may_have_forgotten_blocks(start_c
 
 def test_a_holder_that_is_lost_with_the_catalog_can_be_written_off_and_retired(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
-    empty, saved = Noise(cluster, side=1, name="empty"), Noise(cluster, side=1).put_all()
+    saved = Noise(cluster, side=1).put_all()
     cluster.back_up(cluster.dir / "old.db")
     lost = saved.holders(0)[0]
     restore(cluster, [holder for holder in cluster.holders if holder is not lost])
@@ -338,7 +340,7 @@ def test_a_holder_that_is_lost_with_the_catalog_can_be_written_off_and_retired(s
     assert f"dlvr keys revoke {lost.id}" in cluster.run("drain", lost.id, check=False).stderr
     cluster.run("keys revoke", lost.id)
     assert cluster.revoked() == [lost.id]
-    for noise in saved, empty.put_all():
+    for noise in saved, Noise(cluster, side=1, name="newer").put_all():
         noise.wait_until_whole()
 
 
@@ -369,6 +371,7 @@ def test_a_drain_outlasts_the_deletion_of_a_dataset_with_forgotten_timesteps(sta
     cluster.run("down")
     cluster.restore(cluster.dir / "old.db")
     cluster.up("--holders", 5, "--rtt-ms", 300)
+    cluster.list_holders()
     cluster.run("drain", "--no-wait", "h1")
     with ThreadPoolExecutor() as pool:
         drain = pool.submit(cluster.run, "drain", "h1")

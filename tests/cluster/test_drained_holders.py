@@ -44,6 +44,7 @@ def test_a_recovery_records_no_holder_that_was_emptied_since_its_listing(start_c
     for node in cluster.catalog + cluster.gateways:
         node.restart()
     cluster.wait_until_serving()
+    cluster.list_holders()
     wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").status == 200, "the recovery to begin reading")
     drain_as_far_as_it_goes(cluster, leaver)
     cluster.fault("slow", slow, 1)
@@ -77,6 +78,7 @@ def test_heirs_keep_their_copies_while_a_restored_catalog_names_the_drained_hold
         holder.roll_back()
     for node in leavers + cluster.catalog + cluster.gateways:
         node.restart()
+    cluster.list_holders()
 
     def have_left() -> bool:
         assert [block_bytes_on(holder) for holder in heirs] == stored

@@ -8,7 +8,6 @@ import pytest
 
 from harness import StartCluster, wait_for
 from test_generations import await_memory
-from test_recovery_quorums import expect, open_case
 from uploads import Noise, status_of
 
 
@@ -41,15 +40,21 @@ def test_folders_of_another_cluster_change_nothing(start_cluster: StartCluster, 
     Noise(cluster, side=1).put_all()
 
 
-@open_case("it looks like the cluster's own folder after the loss of the catalog and of the gateways' disks")
-def test_a_cluster_that_was_never_used_refuses_a_folder_that_names_no_authority(start_cluster: StartCluster) -> None:
+def test_a_folder_that_names_no_authority_stays_out_until_it_is_adopted(start_cluster: StartCluster) -> None:
+    """In a cluster that was never used, it looks like an own folder after the loss of all else."""
     trial, cluster = start_cluster(holders=3), start_cluster(holders=3)
-    Noise(trial, side=1, name="theirs").put_all()
+    theirs = Noise(trial, side=1, name="theirs").put_all()
     trial.down()
     (trial.node("h2").dir / "cluster").unlink()
     holder = cluster.node("h2")
     holder.wipe()
     shutil.copytree(trial.node("h2").dir, holder.dir, dirs_exist_ok=True)
     holder.restart()
-    wait_for(lambda: not holder.running or cluster.call("GET", "/v1/datasets/theirs").status == 200, "a verdict")
-    expect(holder.running, False)
+    wait_for(lambda: "--adopt h2" in holder.log.read_text(), "its refusal")
+    assert "`dlvr recover --adopt h2`" in cluster.run("recover", check=False).stdout
+    assert cluster.call("GET", "/v1/datasets").json() == []
+
+    cluster.run("recover", "--adopt", "h2", check=False)
+    cluster.wait_until_serving()
+    cluster.run("recover")
+    assert cluster.call("GET", theirs.path(0)).body == theirs.cut(0)

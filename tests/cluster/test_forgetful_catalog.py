@@ -35,18 +35,19 @@ def only_these_run(cluster: Cluster, holders: list[Node]) -> None:
 
 
 def restore(cluster: Cluster, holders: list[Node]) -> None:
-    """Follows the manual. Only these holders are started."""
+    """Follows the manual, but does not wait for the recovery. Only these holders are started."""
     for node in cluster.gateways + cluster.holders:
         node.kill()
     cluster.restore(cluster.dir / "old.db")
     for node in cluster.catalog + cluster.gateways:
         node.restart()
     only_these_run(cluster, holders)
+    cluster.list_holders()
 
 
 def restore_without_the_others(cluster: Cluster, holders: list[Node]) -> None:
     restore(cluster, holders)
-    write_off(cluster, [holder for holder in cluster.holders if holder not in holders], "--accept-loss")
+    write_off(cluster, [holder for holder in cluster.holders if holder not in holders])
 
 
 def take_images(cluster: Cluster) -> None:
@@ -66,6 +67,16 @@ def put_images_back(cluster: Cluster, holders: list[Node]) -> None:
     for node in cluster.catalog + cluster.gateways:
         node.restart()
     cluster.wait_until_serving()
+
+
+def pass_images_off_as_a_power_cut(cluster: Cluster, holders: list[Node]) -> None:
+    """Only on this false word of the operator's does a catalog take again what it has forgotten."""
+    put_images_back(cluster, holders)
+    write_off(cluster, [holder for holder in cluster.holders if holder not in holders], "--power-cut")
+
+
+def is_refused_as_sealed(answer: Answer) -> bool:
+    return (answer.status, answer.json().get("reason")) == (409, "sealed")
 
 
 @contextlib.contextmanager
@@ -104,26 +115,26 @@ def test_an_append_never_takes_the_number_of_a_forgotten_timestep(start_cluster:
     cluster.back_up(cluster.dir / "old.db")
     append_and_save(cluster, 10)
     restore(cluster, holders=[])
-    assert append(cluster, 20).json()["reason"] == "too_few_holders"
+    assert append(cluster, 20).status == 503
     only_these_run(cluster, cluster.holders)
-    append_and_save(cluster, 20)
-    assert ready_times(cluster) == [10, 20]
+    assert is_refused_as_sealed(append(cluster, 20))
+    assert ready_times(cluster) == [10]
 
 
 def test_blocks_never_come_back_under_another_time(start_cluster: StartCluster) -> None:
     """The holders that know of the forgotten timestep are all down while its number is given out again."""
     cluster = start_cluster("--set", "repair_grace_s=600")
     assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
     append_and_save(cluster, 10)
-    restore_without_the_others(cluster, cluster.holders[3:])
+    pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
     wait_for(lambda: append(cluster, 20).status == 200, "the append")
     append_and_save(cluster, 30)
     only_these_run(cluster, cluster.holders)
     done = cluster.run("recover", check=False)
     assert ready_times(cluster) == [30]
-    assert done.returncode == 3 and "timestep 1 has the time 20, but 3 holders know it as 10" in done.stdout
+    assert done.returncode == 3 and "timestep 1 has the time 20, but 10 on h0, h1, h2" in done.stdout
 
 
 def test_nothing_is_saved_in_a_dataset_that_a_recovery_would_delete(
@@ -172,7 +183,9 @@ def test_a_load_into_a_dataset_whose_deletion_was_forgotten_is_refused_or_kept(
     assert (read_back(cluster, "run", 0) == values).all()
 
 
-def test_what_holders_saved_without_knowing_of_the_deletion_is_kept(start_cluster: StartCluster) -> None:
+def test_nothing_is_saved_in_a_dataset_whose_deletion_only_written_off_holders_know(
+    start_cluster: StartCluster,
+) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     volume = Noise(cluster, side=2)
     cluster.back_up(cluster.dir / "old.db")
@@ -182,14 +195,9 @@ def test_what_holders_saved_without_knowing_of_the_deletion_is_kept(start_cluste
     notes = [note for holder in aware for note in holder.dir.glob("*.dataset")]
     wait_for(lambda: all(b"noise" not in note.read_bytes() for note in notes), "the notes")
     restore_without_the_others(cluster, cluster.holders[3:])
-    volume.put_all()
+    assert not is_saved(volume.put(0))
     only_these_run(cluster, cluster.holders)
-    done = cluster.run("recover", check=False)
-    volume.assert_reads_back()
-    assert done.returncode == 3 and "so it is kept" in done.stdout
-
-    only_these_run(cluster, aware)
-    volume.put_all().assert_reads_back()
+    wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").status == 404, "the deletion")
 
 
 def test_other_bytes_are_refused_for_a_block_that_a_restore_has_forgotten(start_cluster: StartCluster) -> None:
@@ -234,7 +242,7 @@ def test_a_dataset_whose_record_is_rewritten_after_a_restore_is_still_searched(
     cluster.back_up(cluster.dir / "old.db")
     assert loads(values, 1, "--fill=-9")
     restore(cluster, cluster.holders)
-    assert loads(values, 2, "--fill=-9", "--fill=-8")
+    assert not loads(values, 2, "--fill=-9", "--fill=-8")
     cluster.gateways[0].restart()
     cluster.wait_until_serving()
     assert not loads(values + 1, 1, "--fill=-9", "--fill=-8")
@@ -289,7 +297,9 @@ def test_blocks_that_a_recovery_missed_come_back_with_their_holder(start_cluster
         holder.wipe()
     restore(cluster, cluster.holders[1:])
     assert f"no answer from: {late.id}" in cluster.run("recover", check=False).stdout
+    write_off(cluster, [late])
     saved.assert_reads_back([1])
+    assert not is_saved(other.put(0))
     only_these_run(cluster, cluster.holders)
     assert not is_saved(other.put(0))
     wait_for(lambda: saved.get(0).body == saved.cut(0), "the block to come back")
@@ -305,15 +315,12 @@ def test_an_upload_waits_for_the_holders_that_may_have_its_block(start_cluster: 
     assert other.put(0) == 503
     assert cluster.call("PUT", "/v1/datasets/run", SERIES).json()["reason"] == "recovering"
     only_these_run(cluster, cluster.holders[2:])
-    Noise(cluster, side=1, name="newer-than-the-restore").put_all()
-    assert (other.put(0), other.put(1)) == (503, 503)
-    saved.assert_reads_back([0])
+    assert (other.put(0), other.put(1), saved.get(0).status) == (503, 503, 409)
     only_these_run(cluster, cluster.holders)
-    assert other.put(0) == 409 and is_saved(other.put(1))
-
-    cluster.run("recover", check=False)
+    assert (other.put(0), other.put(1)) == (409, 409)
+    saved.assert_reads_back([0])
     only_these_run(cluster, cluster.holders[3:])
-    assert is_saved(other.put(2))
+    Noise(cluster, side=1, name="newer-than-the-restore").put_all()
 
 
 @pytest.mark.parametrize("sign", ["the gateway has seen more", "the disks are copies"])
@@ -339,6 +346,7 @@ def test_other_bytes_are_refused_after_all_members_are_put_back(start_cluster: S
         member.restart()
     gateway.restart()
     cluster.wait_until_serving()
+    cluster.list_holders()
     assert Noise(cluster, side=2, seed=2).put(0) == 409
     saved.assert_reads_back()
 
@@ -368,7 +376,7 @@ def test_one_copy_with_its_receipt_shows_a_loss_that_leaves_no_other_sign(start_
     assert put(0, 30) == 503
     wait_for(lambda: ready_times(cluster) == [10, 20], "the director to recover the other timestep")
     write_off(cluster, cluster.holders[:2])
-    assert put(0, 30) == 409
+    assert put(0, 30) == 409 and ready_times(cluster) == [10, 20]
 
 
 def test_a_holder_starts_though_its_receipts_have_a_damaged_size(start_cluster: StartCluster) -> None:
@@ -392,18 +400,6 @@ def test_other_bytes_are_refused_after_the_restore_of_an_earlier_releases_backup
     cluster.holders[0].wipe()
     restore(cluster, cluster.holders)
     assert Noise(cluster, side=1, seed=2).put(0) == 409
-
-
-def forget_a_block_beside_a_refused_upload(cluster: Cluster) -> tuple[Noise, Noise]:
-    """Both contents have receipts, since the catalog has forgotten each in turn."""
-    refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
-    only_these_run(cluster, cluster.holders[:3])
-    cluster.back_up(cluster.dir / "old.db")
-    refused.put_all()  # With the next line, the same as an upload that is refused for want of a catalog.
-    restore_without_the_others(cluster, cluster.holders[3:])
-    saved.put_all()
-    restore(cluster, cluster.holders)
-    return refused, saved
 
 
 @pytest.mark.parametrize("then", ["recover", "upload"])
@@ -431,20 +427,11 @@ def test_a_block_comes_back_beside_what_a_refused_upload_left(start_cluster: Sta
     saved.assert_reads_back()
 
 
-def test_what_a_refused_upload_left_does_not_replace_a_forgotten_block(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "repair_grace_s=600")
-    refused, saved = forget_a_block_beside_a_refused_upload(cluster)
-    assert refused.put(0) == 503
-    assert "Run `dlvr recover`" in status_of(cluster)["recovering_remark"]
-    assert "different contents" in cluster.run("recover", check=False).stdout
-    saved.put_all().assert_reads_back()
-
-
 def test_a_busy_holder_holds_up_no_upload_after_a_restore(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=4)
-    small, large, slow = Noise(cluster, side=1), Noise(cluster, side=2, block=128, name="large"), cluster.holders[0]
     cluster.back_up(cluster.dir / "old.db")
     restore(cluster, cluster.holders)
+    small, large, slow = Noise(cluster, side=1), Noise(cluster, side=2, block=128, name="large"), cluster.holders[0]
     assert is_saved(large.put(0))
     only_these_run(cluster, cluster.holders[:3])
     cluster.fault("slow", slow, 2000)
@@ -498,25 +485,23 @@ def test_a_recovery_needs_no_third_group(start_cluster: StartCluster) -> None:
     volume = Noise(cluster, side=2).put_all()
     only_these_run(cluster, cluster.holders[1:])
     lose_catalog(cluster)
-    assert f"no answer from: {cluster.holders[0].id}" in cluster.run("recover", check=False).stdout
+    assert f"no answer from: {cluster.holders[0].id}" in write_off(cluster, cluster.holders[:1])
     assert volume.draws_whole()
     volume.assert_reads_back()
     only_these_run(cluster, cluster.holders)
     volume.wait_until_whole()
 
 
-@pytest.mark.parametrize("first_upload", ["refused", "given up"])
-def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: StartCluster, first_upload: str) -> None:
+def test_a_write_off_puts_no_refused_upload_in_place_of_a_saved_block(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", "--set", "set_aside_s=0")
     early, late = cluster.holders[:3], cluster.holders[3:]
     refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     only_these_run(cluster, early)
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     refused.put_all()
-    if first_upload == "refused":  # As when it reaches its holders, and then finds no catalog.
-        for receipts in cluster.dir.glob("data/*/*.receipts"):
-            receipts.unlink()
-    restore_without_the_others(cluster, late)
+    for receipts in cluster.dir.glob("data/*/*.receipts"):  # As when it reaches its holders, and then finds no catalog.
+        receipts.unlink()
+    pass_images_off_as_a_power_cut(cluster, late)
     saved.put_all()
     for holder in late:
         holder.kill()
@@ -530,11 +515,11 @@ def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: St
     assert answer.status == 409 and answer.json()["reason"] == "not_recovered"
     assert done.returncode == 3 and status_of(cluster)["awaited_holders"] == sorted(holder.id for holder in late)
 
-    write_off(cluster, late, "--accept-loss")  # The operator gives them up, wrongly.
-    refused.assert_reads_back()
+    assert "nothing proves that 1 blocks were saved" in write_off(cluster, late)
+    assert (saved.get(0).status, refused.put(0)) == (404, 409)
     only_these_run(cluster, cluster.holders)
-    wait_for(lambda: all((holder.dir / "set-aside").exists() for holder in late), "the marks")
-    assert all(holder.metrics()['dlvr_stored_bytes{kind="set_aside"}'] > 0 for holder in late)
+    wait_for(lambda: saved.get(0).status == 200, "the block")
+    saved.assert_reads_back()
 
 
 def test_a_revoked_name_hides_no_absent_holder_from_a_recovery(start_cluster: StartCluster) -> None:

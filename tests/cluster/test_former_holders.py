@@ -32,14 +32,14 @@ def lose(cluster: Cluster, holder: Node, how: str) -> None:
 def test_a_holder_whose_copies_are_not_made_again_counts_as_given_up(start_cluster: StartCluster, how: str) -> None:
     cluster = start_cluster(*NO_REPAIR)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
     saved.put_all()
     only_these_run(cluster, cluster.holders[3:])
     lose(cluster, cluster.holders[2], how)
     running = [holder for holder in cluster.holders if holder.running]
-    restore(cluster, running)
-    assert "--accept-loss" in write_off(cluster, cluster.holders[:2])
+    put_images_back(cluster, running)
+    assert "--power-cut" in write_off(cluster, cluster.holders[:2])
     assert other.put(0) == 503
     only_these_run(cluster, cluster.holders[:2] + running)
     await_recovery(cluster)
@@ -57,8 +57,8 @@ def test_it_counts_no_longer_once_they_are(start_cluster: StartCluster, how: str
     else:
         key = f"dlvr/1/live/directory/holder/{lost.id}"
         wait_for(lambda: field(records(cluster.catalog[0], key)[key], 31), "it to be replaced")
-    cluster.back_up(cluster.dir / "old.db")
-    restore(cluster, [holder for holder in cluster.holders if holder.running and holder not in away])
+    take_images(cluster)
+    put_images_back(cluster, [holder for holder in cluster.holders if holder.running and holder not in away])
     assert "recovering" not in write_off(cluster, away)
 
 
@@ -79,13 +79,16 @@ def test_it_still_counts_after_a_recovery_has_left_its_places_vacant(start_clust
         wait_for(lambda: cluster.call("PUT", f"/v1/holders/{lost.id}/revoked").status == 200, "the revocation")
     lose(cluster, lost, how)
     time.sleep(NOTICED_WITHIN_S)
-    restore(cluster, [holder for holder in cluster.holders if holder.running])
-    assert "--accept-loss" in write_off(cluster, kept)
-    assert other.put(0) == 503
+    take_images(cluster)
+    put_images_back(cluster, [holder for holder in cluster.holders if holder.running])
+    assert "--power-cut" in write_off(cluster, kept)
+    assert other.put(0) in (409, 503)
 
 
 @pytest.mark.parametrize("how", ["it joins first", "its file `cluster` is deleted"])
-def test_an_emptied_holder_still_counts_in_an_empty_catalog(start_cluster: StartCluster, how: str) -> None:
+def test_a_block_of_an_emptied_and_two_written_off_holders_is_not_replaced(
+    start_cluster: StartCluster, how: str
+) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=9)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     emptied, *away = saved.put_all().holders(0)
@@ -106,12 +109,13 @@ def test_an_emptied_holder_still_counts_in_an_empty_catalog(start_cluster: Start
         (emptied.dir / "cluster").unlink()
         lose_catalog(cluster)
     only_these_run(cluster, rest)
-    wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").status == 200, "the dataset")
-    assert "--accept-loss" in write_off(cluster, away)
-    assert other.put(0) == 503
+    write_off(cluster, away, "--adopt", emptied.id)
+    assert other.put(0) == 409
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: saved.get(0).body == saved.cut(0), "the block to come back")
 
 
-def test_revoked_holders_count_though_an_empty_catalog_lacks_their_groups(start_cluster: StartCluster) -> None:
+def test_a_block_of_a_written_off_and_two_revoked_holders_is_not_replaced(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=9)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     away, *revoked = homes = saved.put_all().holders(0)
@@ -120,8 +124,10 @@ def test_revoked_holders_count_though_an_empty_catalog_lacks_their_groups(start_
         cluster.run("keys revoke", holder.id)
     lose_catalog(cluster)
     wait_for(lambda: len(cluster.revoked()) == 2, "the revocations")
-    assert "--accept-loss" in write_off(cluster, [away])
-    assert other.put(0) == 503
+    write_off(cluster, [away])
+    assert other.put(0) == 409
+    away.restart()
+    wait_for(lambda: saved.get(0).body == saved.cut(0), "the block to come back")
 
 
 def test_holders_that_an_earlier_release_replaced_prolong_no_cold_start(start_cluster: StartCluster) -> None:
@@ -165,7 +171,7 @@ def test_holders_revoked_in_a_recovery_still_count_after_a_restart(start_cluster
 
 
 @pytest.mark.parametrize("then", ["nothing", "a restart"])
-def test_revoking_holders_in_a_recovery_accepts_no_loss(start_cluster: StartCluster, then: str) -> None:
+def test_revoking_holders_in_a_recovery_frees_no_block(start_cluster: StartCluster, then: str) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=9)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     cluster.back_up(cluster.dir / "old.db")
@@ -178,19 +184,11 @@ def test_revoking_holders_in_a_recovery_accepts_no_loss(start_cluster: StartClus
             for node in cluster.catalog + cluster.gateways:
                 step(node)
         cluster.wait_until_serving()
-    assert "--accept-loss" in cluster.run("recover", check=False).stdout
-    assert other.put(0) == 503
-    cluster.run("recover", "--accept-loss", check=False)
     await_recovery(cluster)
-    other.put_all().assert_reads_back()
+    assert other.put(0) == 409
 
 
-NO_SIGN_OF_A_LOSS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a power cut")
-
-
-@pytest.mark.parametrize(
-    "loss", ["restored", "old images", pytest.param("the gateway's image too", marks=NO_SIGN_OF_A_LOSS)]
-)
+@pytest.mark.parametrize("loss", ["restored", "old images", "the gateway's image too"])
 def test_no_block_is_saved_on_drained_holders_that_start_first(start_cluster: StartCluster, loss: str) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=7)
     drained, staying, gateway = cluster.holders[:4], cluster.holders[4:], cluster.gateways[0]
@@ -209,9 +207,8 @@ def test_no_block_is_saved_on_drained_holders_that_start_first(start_cluster: St
     gateway.restart()
     cluster.wait_until_serving()
     cluster.run("recover", check=False)
-    noise = Noise(cluster, side=1)
-    if noise.put(0) != 503:
-        pytest.fail("the drained holders took the block")
+    created = cluster.call("PUT", "/v1/datasets/noise", {"shape": [16] * 3, "block": 16, "timesteps": 1})
+    assert created.status == 503 or Noise(cluster, side=1).put(0) == 503
     only_these_run(cluster, cluster.holders)
     await_recovery(cluster)
-    noise.put_all().assert_reads_back()
+    Noise(cluster, side=1).put_all().assert_reads_back()

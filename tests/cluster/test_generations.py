@@ -16,10 +16,10 @@ from test_forgetful_catalog import (
     append,
     append_and_save,
     only_these_run,
+    pass_images_off_as_a_power_cut,
     put_images_back,
     ready_times,
     restore,
-    restore_without_the_others,
     take_images,
 )
 from test_recovery import await_recovery, write_off
@@ -63,17 +63,12 @@ def test_write_offs_that_had_ended_do_not_come_back(start_cluster: StartCluster,
     cluster = start_cluster(*NO_REPAIR)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     only_these_run(cluster, cluster.holders[3:])
-    write_off(cluster, cluster.holders[:3], "--accept-loss")
+    write_off(cluster, cluster.holders[:3], "--power-cut")
     cluster.back_up(cluster.dir / "old.db") if loss == "restored" else take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
     saved.put_all()
     (restore if loss == "restored" else put_images_back)(cluster, cluster.holders[3:])
     assert_awaits_the_first_three(cluster, saved, other)
-
-
-GATEWAY_IS_WIPED = pytest.param(
-    "wiped", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the gateway knew")
-)
 
 
 @pytest.mark.parametrize("gateway_is", ["intact", "wiped"])
@@ -115,12 +110,12 @@ def test_one_emptied_holder_ends_no_recovery(start_cluster: StartCluster) -> Non
     saved.assert_reads_back()
 
 
-@pytest.mark.parametrize("gateway_is", ["intact", GATEWAY_IS_WIPED])
+@pytest.mark.parametrize("gateway_is", ["intact", "wiped"])
 def test_revoked_holders_that_start_first_after_a_restore_stay_out(
     start_cluster: StartCluster, gateway_is: str
 ) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=7)
-    Noise(cluster, side=1)
+    noise = Noise(cluster, side=1)
     cluster.back_up(cluster.dir / "old.db")
     only_these_run(cluster, cluster.holders[4:])
     for holder in cluster.holders[:4]:
@@ -132,6 +127,10 @@ def test_revoked_holders_that_start_first_after_a_restore_stay_out(
         cluster.gateways[0].wipe()
     restore(cluster, cluster.holders[:4])
     cluster.run("recover", check=False)
+    assert gateway_is == "wiped" or cluster.revoked() == ["h0", "h1", "h2", "h3"]
+    assert (noise.put(0), cluster.call("PUT", "/v1/datasets/run", SERIES).status) == (503, 503)
+    only_these_run(cluster, cluster.holders)
+    await_recovery(cluster)
     assert cluster.revoked() == ["h0", "h1", "h2", "h3"]
 
 
@@ -201,10 +200,10 @@ def test_nothing_is_taken_away_for_good_until_most_holders_know(start_cluster: S
 def test_a_drain_files_no_block_under_another_time(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
     assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
     append_and_save(cluster, 10)
-    restore_without_the_others(cluster, cluster.holders[3:])
+    pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
     assert append(cluster, 20).status == 200
     only_these_run(cluster, cluster.holders)
     cluster.run("recover", check=False)
@@ -239,7 +238,8 @@ def test_one_group_does_not_settle_what_was_deleted(start_cluster: StartCluster,
     cluster.restore(tmp_path / "backup")
     for node in cluster.catalog + cluster.gateways + unaware:
         node.restart()
-    wait_for(lambda: remark_of(cluster).startswith("waiting for holders"), "those three to be listed")
+    cluster.wait_until_serving()
+    assert cluster.run("recover", check=False).returncode == 3 and remark_of(cluster).startswith("waiting for holders")
     for answer in noise.get(0), cluster.call("GET", "/v1/datasets"):
         assert answer.status == 409 and answer.json()["reason"] == "not_recovered"
 

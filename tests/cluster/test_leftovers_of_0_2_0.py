@@ -37,7 +37,8 @@ def test_other_bytes_are_refused_after_a_restore_that_no_gateway_can_notice(star
     restore_members(cluster)
     gateway.restart()
     only_these_run(cluster, [holder for holder in cluster.holders if holder != late])
-    assert Noise(cluster, side=1, seed=2).put(0) == 503
+    cluster.list_holders()
+    assert saved.put(0) == 503
     only_these_run(cluster, cluster.holders)
     assert Noise(cluster, side=1, seed=2).put(0) == 409
     saved.assert_reads_back()
@@ -82,5 +83,5 @@ def test_the_directors_recovery_goes_on_without_holders_that_are_long_gone(start
 
     wait_for(has_rested, "the gateway to stop trying")
     assert status_of(cluster)["awaited_holders"] == ["h0", "h1", "h2"], "they may have more"
-    write_off(cluster, gone, "--accept-loss")
+    write_off(cluster, gone)
     assert not status_of(cluster)["recovering"]

@@ -30,6 +30,7 @@ def outvoted(start_module_cluster: StartCluster) -> tuple[Noise, str]:
     for node in images + laggards + cluster.gateways:
         node.restart()
     cluster.wait_until_serving()
+    cluster.list_holders()
     return noise, token
 
 
@@ -38,7 +39,7 @@ def test_a_drain_is_kept(outvoted: tuple[Noise, str]) -> None:
     assert [holder["name"] for holder in holders if holder["draining"]] == ["h3"]
 
 
-def test_blocks_datasets_and_deletions_come_back_by_themselves(outvoted: tuple[Noise, str]) -> None:
+def test_blocks_datasets_and_deletions_come_back(outvoted: tuple[Noise, str]) -> None:
     noise, _ = outvoted
     wait_for(lambda: all(noise.get(block).status == 200 for block in noise.blocks), "the blocks")
     noise.wait_until_whole()

@@ -22,7 +22,15 @@ def datasets_of(cluster: Cluster, gateway: int = 0) -> dict[str, Json]:
 
 
 def await_recovery(cluster: Cluster) -> None:
-    wait_for(lambda: not status_of(cluster)["recovering"], "the catalog to recover")
+    """Gives the list of holders if it is asked for."""
+
+    def has_ended() -> bool:
+        status = status_of(cluster)
+        if "--hosts" in status.get("recovering_remark", ""):
+            cluster.list_holders()
+        return not status["recovering"]
+
+    wait_for(has_ended, "the catalog to recover")
 
 
 def write_off(cluster: Cluster, holders: list[Node], *options: str) -> str:
@@ -137,7 +145,7 @@ def test_blocks_that_were_moved_since_the_backup_are_readable_though_their_holde
 def test_a_recovery_keeps_a_name_whose_deletion_is_unsettled(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     noise = restore_after_half_of_the_holders_have_left(cluster, drains_end=False)
-    done = cluster.run("recover", check=False)
+    done = cluster.run("recover", "--write-off", "h0,h1,h2", check=False)
     assert done.returncode == 1 and "too few holders" in done.stderr and "--write-off" in done.stderr
     assert "an earlier run of gw0" in done.stderr
     # Three absent holders leave no majority to settle the deletion.
@@ -145,7 +153,7 @@ def test_a_recovery_keeps_a_name_whose_deletion_is_unsettled(start_cluster: Star
     cluster.holders[3].kill()
     cluster.wait_until_serving()
     for _ in range(2):
-        assert cluster.run("recover", check=False).returncode == 1
+        assert cluster.run("recover", "--write-off", "h3", check=False).returncode == 1
     for holder in cluster.holders:
         holder.restart()
     cluster.wait_until_serving()
@@ -164,9 +172,9 @@ def test_one_copy_is_enough_and_a_holder_that_returns_adds_its_own(start_cluster
     for holder in wiped:
         holder.restart()
     cluster.wait_until_serving()
-    partial = cluster.run("recover", check=False)
-    assert partial.returncode == 3 and "of its 27 blocks are saved" in partial.stdout
+    assert cluster.run("recover", check=False).returncode == 3
     assert noise.get(0).json()["reason"] == "not_recovered"
+    assert "of its 27 blocks are saved" in write_off(cluster, [last])
 
     last.restart()
     cluster.wait_until_serving()
@@ -201,14 +209,15 @@ def test_records_name_only_copies_that_exist(start_cluster: StartCluster) -> Non
 def test_the_status_counts_no_stand_ins_while_a_recovery_runs(start_cluster: StartCluster, holders: int) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=holders)
     cluster.run("synth", "--dataset", "run", "--shape", 16, "--block", 16, "--timesteps", 200)
-    max(cluster.holders, key=block_bytes_on).kill()
+    (absent := max(cluster.holders, key=block_bytes_on)).kill()
     lose_catalog(cluster)
+    assert cluster.call("POST", "/v1/recovery/write-offs", {"holders": [absent.id]}).status == 200
 
     def has_all() -> bool:
         status = status_of(cluster)
         for holder in status["holders"]:
             assert holder["copies"] <= len(list(cluster.node(holder["name"]).dir.glob("*.blocks")))
-        assert not status["repair"]["current"]
+        assert not (status["recovering"] and status["repair"]["current"])
         assert holders > 3 or status["repair"]["blocks_short"] >= status["blocks"]
         return status["blocks"] == 200
 
@@ -251,6 +260,7 @@ def lose_catalog_and_take_name(old: Noise) -> Noise:
         holder.snapshot()
         holder.wipe()
     lose_catalog(cluster, restart_holders=True)
+    await_recovery(cluster)
     new = Noise(cluster, side=old.side, seed=2)
     for holder in cluster.holders:
         holder.roll_back()
@@ -316,6 +326,10 @@ def test_what_an_earlier_release_stored_comes_back(start_cluster: StartCluster, 
         note.unlink()
     cluster.up()
     done = cluster.run("recover", check=False)
-    assert done.returncode == 3 and "has lost its name" in done.stdout
-    (name,) = (name for name, entry in datasets_of(cluster).items() if entry["shape"] == datasets["whole"]["shape"])
-    expect_release_values(cluster, name, tmp_path)
+    assert done.returncode == 3 and datasets_of(cluster) == {}
+    assert f"--describe {datasets['whole']['id']} " in done.stdout
+    place = "--origin", "-1,2,3", "--spacing", "0.5,1,2"
+    cluster.run("recover", "--describe", datasets["whole"]["id"], "--name", "found", *place, check=False)
+    found = datasets_of(cluster)["found"]
+    assert (found["shape"], found["origin"], found["spacing"]) == (datasets["whole"]["shape"], [-1, 2, 3], [0.5, 1, 2])
+    expect_release_values(cluster, "found", tmp_path)

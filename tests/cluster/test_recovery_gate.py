@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from harness import Answer, Cluster, StartCluster, wait_for
-from test_forgetful_catalog import SERIES, only_these_run, restore
+from test_forgetful_catalog import SERIES, only_these_run, put_images_back, restore, take_images
 from test_recovery import await_recovery
 from test_unheard_holders import NO_REPAIR, put
 from uploads import Noise, is_saved
@@ -22,6 +22,7 @@ def reload_and_begin_a_restore(cluster: Cluster) -> tuple[Answer, str]:
     cluster.restore(cluster.dir / "old.db")
     for node in cluster.catalog + cluster.gateways:
         node.restart()
+    cluster.list_holders()
     return successor
 
 
@@ -66,10 +67,12 @@ def test_all_timesteps_are_all_or_none(start_cluster: StartCluster) -> None:
     assert cluster.call("PUT", "/v1/datasets/run", {**SERIES, "timesteps": 2, "times": [10, 20]}).status < 300
     only_these_run(cluster, cluster.holders[3:])
     assert is_saved(put(cluster, 1, 20).status)
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
     assert is_saved(put(cluster, 0, 10).status)
-    restore(cluster, cluster.holders[3:])
+    only_these_run(cluster, cluster.holders[3:])
+    Noise(cluster, side=1, name="sign")
+    put_images_back(cluster, cluster.holders[3:])
     cluster.run("recover", check=False)
 
     def statistics(**more: object) -> Answer:

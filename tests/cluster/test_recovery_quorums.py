@@ -99,7 +99,7 @@ def test_part_time_holders_that_slept_through_a_deletion_do_not_undo_it(start_cl
     assert_is_not_served(cluster, noise)
 
 
-@pytest.mark.parametrize("gateway_is", ["intact", pytest.param("wiped", marks=open_case("only the gateway knew"))])
+@pytest.mark.parametrize("gateway_is", ["intact", "wiped"])
 def test_holders_that_were_written_off_do_not_undo_a_deletion(start_cluster: StartCluster, gateway_is: str) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=4)
     noise, gateway = Noise(cluster, side=1).put_all(), cluster.gateways[0]
@@ -112,7 +112,7 @@ def test_holders_that_were_written_off_do_not_undo_a_deletion(start_cluster: Sta
         gateway.wipe()
     restore(cluster, cluster.holders[2:])
     cluster.run("recover", check=False)
-    expect(noise.get(0).status, 409)
+    assert noise.get(0).status == 409
     await_memory(cluster)
     gateway.restart()
     cluster.wait_until_serving()
@@ -131,16 +131,14 @@ def test_new_holders_take_uploads_while_older_ones_of_three_groups_are_down(star
     expect(noise.put(0), 200)
 
 
-@open_case("the holders that are up may have been drained since the back-up")
-def test_a_new_dataset_loads_after_a_restore_with_three_groups_unheard(start_cluster: StartCluster) -> None:
+def test_a_new_dataset_loads_after_a_restore_with_three_groups_written_off(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=7)
     cluster.back_up(cluster.dir / "old.db")
     restore(cluster, cluster.holders[:4])
-    cluster.run("recover", check=False)
-    expect(Noise(cluster, side=1).put(0), 200)
+    write_off(cluster, cluster.holders[4:])
+    Noise(cluster, side=1).put_all()
 
 
-@open_case("it looks like a cluster that never had a dataset")
 def test_a_backup_from_before_any_dataset_overlooks_no_holder(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
     begin_with(cluster, cluster.holders[:3])
@@ -154,7 +152,7 @@ def test_a_backup_from_before_any_dataset_overlooks_no_holder(start_cluster: Sta
     only_these_run(cluster, cluster.holders)
     cluster.run("recover")
     noise.assert_reads_back()
-    expect(meanwhile, 409)
+    assert meanwhile == 409
 
 
 @open_case("it looks like a power cut")

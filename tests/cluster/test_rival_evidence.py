@@ -1,21 +1,41 @@
-"""Where holders disagree after a loss of the catalog, what was confirmed prevails."""
+"""Where holders disagree after a loss of the catalog, what was confirmed prevails, or the admin chooses."""
 
 from __future__ import annotations
 
+import pytest
+
 from catalog_records import lose_catalog
-from harness import StartCluster, wait_for
-from test_forgetful_catalog import SERIES, append, append_and_save, held_up, only_these_run, ready_times, restore
+from harness import Cluster, StartCluster, wait_for
+from test_forgetful_catalog import (
+    SERIES,
+    append,
+    append_and_save,
+    held_up,
+    is_refused_as_sealed,
+    only_these_run,
+    pass_images_off_as_a_power_cut,
+    ready_times,
+    restore,
+    restore_without_the_others,
+    take_images,
+)
 from test_recovery import await_recovery, datasets_of, write_off
-from test_recovery_quorums import expect, open_case
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise, status_of
 
 
-def test_a_write_off_that_needs_accepting_lets_no_unconfirmed_copy_in(start_cluster: StartCluster) -> None:
+def lose_catalog_with_all_holders_up(cluster: Cluster) -> str:
+    cluster.gateways[0].kill()
+    only_these_run(cluster, cluster.holders)
+    lose_catalog(cluster)
+    return cluster.run("recover", check=False).stdout
+
+
+def test_a_write_off_lets_no_unconfirmed_copy_in(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=4)
     stray, *homes = cluster.holders
     refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     for holder in homes:
         holder.snapshot()
     only_these_run(cluster, cluster.holders[:3])
@@ -26,22 +46,21 @@ def test_a_write_off_that_needs_accepting_lets_no_unconfirmed_copy_in(start_clus
     receipts.unlink()
     for holder in homes:
         holder.roll_back()
-    restore(cluster, homes)
-    write_off(cluster, [stray])
+    pass_images_off_as_a_power_cut(cluster, homes)
     saved.put_all()
 
     cluster.gateways[0].kill()
     only_these_run(cluster, [stray])
     lose_catalog(cluster)
-    assert "--accept-loss" in write_off(cluster, homes)
+    assert "nothing proves" in write_off(cluster, homes)
     only_these_run(cluster, cluster.holders)
-    await_recovery(cluster)
+    wait_for(lambda: saved.get(0).status == 200, "the block")
     saved.assert_reads_back()
 
 
 def test_no_description_is_guessed_while_a_holder_may_have_it(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=3)
-    noise, first = Noise(cluster, side=1).put_all(), cluster.holders[0]
+    noise, (first, *others) = Noise(cluster, side=1).put_all(), cluster.holders
     for node in cluster.gateways + cluster.holders:
         node.kill()
     (note,) = first.dir.glob("*.dataset")
@@ -49,69 +68,98 @@ def test_no_description_is_guessed_while_a_holder_may_have_it(start_cluster: Sta
     first.restart()
     lose_catalog(cluster)
     assert cluster.run("recover", check=False).returncode == 3
+    assert "--describe" in write_off(cluster, others)
+    assert datasets_of(cluster) == {}
     only_these_run(cluster, cluster.holders)
-    await_recovery(cluster)
+    cluster.run("recover")
     assert datasets_of(cluster).keys() == {"noise"}
     noise.assert_reads_back()
+    assert noise.draws_whole()
 
 
-def test_times_with_no_block_give_way_to_a_saved_timestep(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("left", ["no block", "a copy with no receipt"])
+def test_times_with_no_saved_block_give_way_to_a_saved_timestep(start_cluster: StartCluster, left: str) -> None:
     cluster = start_cluster(*NO_REPAIR)
     assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
     assert [append(cluster, time).status for time in (1, 2)] == [200, 200]
-    restore(cluster, cluster.holders[3:])
-    write_off(cluster, cluster.holders[:3], "--accept-loss")
+    if left != "no block":
+        append_and_save(cluster, 2)
+    pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
+    for receipts in cluster.dir.glob("data/*/*.receipts"):  # As an upload leaves them that is cut short.
+        receipts.unlink()
     append_and_save(cluster, 3)
-    cluster.gateways[0].kill()
-    only_these_run(cluster, cluster.holders)
-    lose_catalog(cluster)
-    cluster.run("recover", check=False)
+    lose_catalog_with_all_holders_up(cluster)
     assert ready_times(cluster) == [3]
 
 
-def test_an_unconfirmed_copy_does_not_outweigh_a_saved_timestep(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize(("preferred", "times"), [("h0", [1, 2]), ("h3", [3])])
+def test_the_admin_chooses_between_two_saved_timelines(
+    start_cluster: StartCluster, preferred: str, times: list[float]
+) -> None:
     cluster = start_cluster(*NO_REPAIR)
     assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
-    assert append(cluster, 1).status == 200
+    append_and_save(cluster, 1)
     append_and_save(cluster, 2)
-    restore(cluster, cluster.holders[3:])
-    for holder in cluster.holders[:3]:  # As an upload leaves them that is cut short.
-        (receipts,) = holder.dir.glob("*.receipts")
-        receipts.unlink()
-    write_off(cluster, cluster.holders[:3], "--accept-loss")
+    pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
     append_and_save(cluster, 3)
-    cluster.gateways[0].kill()
-    only_these_run(cluster, cluster.holders)
-    lose_catalog(cluster)
-    cluster.run("recover", check=False)
-    assert ready_times(cluster) == [3]
+    assert "--prefer HOLDER" in lose_catalog_with_all_holders_up(cluster)
+    assert cluster.call("GET", "/v1/datasets/run/timesteps/1/blocks/0").json()["reason"] == "not_recovered"
+    cluster.run("recover", "--prefer", preferred, check=False)
+    assert ready_times(cluster) == times and not status_of(cluster)["recovering"]
 
 
-@open_case("a recovery does not question the blocks that a back-up has on record")
-def test_a_restore_brings_back_no_block_whose_loss_was_accepted(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("preferred", [0, 3])
+def test_the_admin_chooses_between_two_saved_contents(start_cluster: StartCluster, preferred: int) -> None:
     cluster = start_cluster(*NO_REPAIR)
-    given_up, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
-    homes = given_up.put_all().holders(0)
+    first, second = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    take_images(cluster)
+    only_these_run(cluster, cluster.holders[:3])
+    first.put_all()
+    pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
+    second.put_all()
+    assert "as on h0, h1, h2 and on h3, h4, h5" in lose_catalog_with_all_holders_up(cluster)
+    assert (first.get(0).json()["reason"], first.put(0)) == ("not_recovered", 503)
+    assert "no holder is named h9" in cluster.run("recover", "--prefer", "h9", check=False).stderr
+    cluster.run("recover", "--prefer", cluster.holders[preferred].id)
+    (second if preferred else first).assert_reads_back()
+
+
+def test_no_later_bytes_can_rival_a_block_that_was_written_off(start_cluster: StartCluster) -> None:
+    """So an older back-up has nothing to bring back in their place."""
+    cluster = start_cluster(*NO_REPAIR)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    homes = saved.put_all().holders(0)
     cluster.back_up(cluster.dir / "old.db")
     only_these_run(cluster, [holder for holder in cluster.holders if holder not in homes])
     lose_catalog(cluster)
-    write_off(cluster, homes, "--accept-loss")
-    saved.put_all()
+    write_off(cluster, homes)
+    assert is_refused_as_sealed(cluster.call("PUT", other.path(0), other.cut(0)))
     restore(cluster, cluster.holders)
-    cluster.run("recover", check=False)
-    expect(saved.get(0).body == given_up.cut(0), False)
+    cluster.run("recover")
+    saved.assert_reads_back()
+
+
+def test_no_later_time_can_rival_timesteps_that_were_written_off(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    append_and_save(cluster, 1)
+    append_and_save(cluster, 2)
+    restore_without_the_others(cluster, cluster.holders[3:])
+    assert is_refused_as_sealed(append(cluster, 3))
+    lose_catalog_with_all_holders_up(cluster)
+    assert ready_times(cluster) == [1, 2]
 
 
 def test_a_deletion_in_a_recovery_waits_for_the_holders_of_an_older_upload(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=7)
     noise = Noise(cluster, side=1)
     cluster.back_up(cluster.dir / "old.db")
-    restore(cluster, cluster.holders)
-    await_recovery(cluster)
     only_these_run(cluster, cluster.holders[4:])
     noise.put_all()
     restore(cluster, cluster.holders[:4])
@@ -124,25 +172,6 @@ def test_a_deletion_in_a_recovery_waits_for_the_holders_of_an_older_upload(start
     restore(cluster, cluster.holders)
     await_recovery(cluster)
     assert noise.get(0).status == 404
-
-
-def test_a_guessed_description_yields_to_the_true_one(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(*NO_REPAIR, holders=3)
-    noise, (first, *others) = Noise(cluster, side=1).put_all(), cluster.holders
-    for node in cluster.gateways + cluster.holders:
-        node.kill()
-    (note,) = first.dir.glob("*.dataset")
-    note.unlink()
-    first.restart()
-    lose_catalog(cluster)
-    write_off(cluster, others, "--accept-loss")
-    (guessed,) = datasets_of(cluster)
-    assert guessed.startswith("recovered-")
-    only_these_run(cluster, cluster.holders)
-    cluster.run("recover")
-    assert datasets_of(cluster).keys() == {"noise"}
-    noise.assert_reads_back()
-    assert noise.draws_whole()
 
 
 def test_a_deletion_does_not_wait_until_a_recovery_has_read_the_blocks(start_cluster: StartCluster) -> None:
@@ -158,26 +187,9 @@ def test_a_deletion_does_not_wait_until_a_recovery_has_read_the_blocks(start_clu
         member.restart()
     with held_up(receipts):
         cluster.gateways[0].restart()
+        cluster.list_holders()
         wait_for(lambda: cluster.call("GET", "/v1/datasets/unwanted").status == 200, "the datasets")
         assert cluster.call("DELETE", "/v1/datasets/unwanted").status == 200
         assert status_of(cluster)["recovering"]
     await_recovery(cluster)
     assert datasets_of(cluster).keys() == {"kept"}
-
-
-@open_case("nothing orders two lines of timesteps but their lengths")
-def test_timesteps_that_were_given_up_do_not_outweigh_a_later_one(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(*NO_REPAIR)
-    assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
-    cluster.back_up(cluster.dir / "old.db")
-    only_these_run(cluster, cluster.holders[:3])
-    append_and_save(cluster, 1)
-    append_and_save(cluster, 2)
-    restore(cluster, cluster.holders[3:])
-    write_off(cluster, cluster.holders[:3], "--accept-loss")
-    append_and_save(cluster, 3)
-    cluster.gateways[0].kill()
-    only_these_run(cluster, cluster.holders)
-    lose_catalog(cluster)
-    cluster.run("recover", check=False)
-    expect(ready_times(cluster), [3])

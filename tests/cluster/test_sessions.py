@@ -72,6 +72,7 @@ def restart_after_restore(cluster: Cluster, members: list[Node]) -> None:
     for node in *members, cluster.gateways[0]:
         node.restart()
     wait_until_started(cluster, cluster.gateways[0])
+    cluster.list_holders()
 
 
 def sessions_on_record(cluster: Cluster) -> list[str]:

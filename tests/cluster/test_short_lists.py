@@ -5,7 +5,7 @@ from __future__ import annotations
 import urllib.request
 
 from harness import Cluster, StartCluster, dlvr
-from test_forgetful_catalog import only_these_run, restore
+from test_forgetful_catalog import only_these_run, put_images_back, take_images
 from test_recovery import await_recovery
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise
@@ -27,9 +27,11 @@ def test_lists_say_that_they_may_be_short_and_no_backup_replaces_a_whole_one(sta
     cluster = start_cluster(*NO_REPAIR)
     noise, backup = Noise(cluster, side=1), cluster.dir / "old.db"
     cluster.back_up(backup)
+    take_images(cluster)
+    Noise(cluster, side=1, name="sign")
     only_these_run(cluster, cluster.holders[:3])
     noise.put_all()
-    restore(cluster, cluster.holders[3:])
+    put_images_back(cluster, cluster.holders[3:])
     assert cluster.run("recover", check=False).returncode == 3
     assert all(marks_on_lists(cluster))
     before = backup.read_bytes()

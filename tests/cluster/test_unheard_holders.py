@@ -11,14 +11,15 @@ from test_forgetful_catalog import (
     SERIES,
     append,
     append_and_save,
+    is_refused_as_sealed,
     only_these_run,
+    pass_images_off_as_a_power_cut,
     put_images_back,
     ready_times,
     restore,
-    restore_without_the_others,
     take_images,
 )
-from test_recovery import await_recovery, write_off
+from test_recovery import write_off
 from uploads import Noise, is_saved, status_of
 
 NO_REPAIR = "--set", "repair_grace_s=600"
@@ -53,7 +54,7 @@ def test_a_timestep_of_which_a_recovery_found_nothing_comes_back_with_its_holder
     if "no receipts" in case:  # As for a copy that repair has made.
         next(late.dir.glob("*.receipts")).unlink()
     if "written off" in case:
-        write_off(cluster, [late], "--accept-loss")
+        write_off(cluster, [late])
     assert cluster.run("recover", check=False).returncode == (0 if "written off" in case else 3)
     only_these_run(cluster, cluster.holders)
     assert put(cluster, 0, 99).status == 409
@@ -66,10 +67,8 @@ def test_the_director_looks_again_when_the_holder_is_back(start_cluster: StartCl
     restore(cluster, cluster.holders[1:])
     assert cluster.run("recover", check=False).returncode == 3
     only_these_run(cluster, cluster.holders)
-    wait_for(lambda: ready_times(cluster) == [10, 20], "the block to come back")
-    await_recovery(cluster)
-    only_these_run(cluster, cluster.holders[2:])
-    assert is_saved(put(cluster, 2, 30).status)
+    wait_for(lambda: not status_of(cluster)["recovering"], "the recovery to end by itself")
+    assert ready_times(cluster) == [10, 20]
 
 
 def test_the_catalog_is_recovering_until_the_holder_is_written_off(start_cluster: StartCluster) -> None:
@@ -78,14 +77,14 @@ def test_the_catalog_is_recovering_until_the_holder_is_written_off(start_cluster
     known = Noise(cluster, side=1, name="known").put_all()
     late = leave_the_last_copy_on_one_holder(cluster)
     restore(cluster, cluster.holders[1:])
-    assert known.draws_whole()
+    assert known.frame().json()["reason"] == "not_recovered"
     assert put(cluster, 0, 99).status == 503
     for command in "recover", "status":
         said = cluster.run(command, check=False).stdout
         assert "recovering" in said and f"`dlvr recover --write-off {late.id}`" in said
     cluster.gateways[0].wipe()
     cluster.gateways[0].restart()
-    only_these_run(cluster, cluster.holders[2:])  # The second one has been listed.
+    cluster.wait_until_serving()
     refused = put(cluster, 0, 99)
     assert (refused.status, refused.json()["reason"]) == (503, "recovering")
     assert f"--write-off {late.id}`" in refused.json()["message"]
@@ -96,17 +95,15 @@ def test_the_catalog_is_recovering_until_the_holder_is_written_off(start_cluster
     answers = [cluster.call("GET", f"/v1/datasets/{path}") for path in (*unknown, "run/timesteps/0/voxels")]
     answers += [cluster.call("POST", "/v1/frames", known.request() | {"dataset": name}) for name in ("run", "nameless")]
     assert {(answer.status, answer.json()["reason"]) for answer in answers} == {(409, "not_recovered")}
-    newer = Noise(cluster, side=1)
-    assert newer.get(0).status == 404
-    newer.put_all()
+    assert cluster.call("PUT", "/v1/datasets/newer", SERIES).json()["reason"] == "recovering"
 
     assert "no holder is named h9" in cluster.run("recover", "--write-off", "h0,h9", check=False).stderr
     assert status_of(cluster)["recovering"]
-    cluster.run("recover", "--write-off", late.id, "--accept-loss")
+    cluster.run("recover", "--write-off", late.id)
     cluster.gateways[0].restart()
     cluster.wait_until_serving()
     assert put(cluster, 1, 99).status == 409 and is_saved(put(cluster, 1, 20).status)
-    assert is_saved(put(cluster, 2, 30).status)
+    assert is_refused_as_sealed(put(cluster, 2, 30)) and known.draws_whole()
     assert cluster.call("GET", "/v1/datasets/nameless").status == 404
 
 
@@ -114,7 +111,7 @@ def test_a_series_that_is_newer_than_the_loss_grows_without_the_holder(start_clu
     cluster = start_cluster(*NO_REPAIR)
     cluster.back_up(cluster.dir / "old.db")
     restore(cluster, cluster.holders[1:])
-    assert cluster.run("recover", check=False).returncode == 3
+    write_off(cluster, cluster.holders[:1])
     assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
     append_and_save(cluster, 10)
     assert ready_times(cluster) == [10]
@@ -149,9 +146,10 @@ def test_after_a_power_cut_holders_of_three_groups_are_given_up_only_on_the_oper
         node.restart()
     only_these_run(cluster, cluster.holders[3:])
     wait_for(lambda: whole.frame().status == 200, "a frame")
-    Noise(cluster, side=1, name="newer").put_all()
-    assert volume.put(0) == 503
-    write_off(cluster, cluster.holders[:3], "--accept-loss")
+    newer = Noise(cluster, side=1, name="newer")
+    assert (volume.put(0), newer.put(0)) == (503, 503)
+    write_off(cluster, cluster.holders[:3], "--power-cut")
+    newer.put_all()
     assert is_saved(volume.put(0)) and not status_of(cluster)["recovering"]
 
 
@@ -159,12 +157,13 @@ def leave_copies_without_receipts(cluster: Cluster, volume: Noise) -> None:
     """On the first three holders, as a refused upload would, or release 0.2.0. The next three then run."""
     only_these_run(cluster, cluster.holders[:3])
     cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     volume.put_all()
     for holder in cluster.holders[:3]:
         holder.kill()
         for receipts in holder.dir.glob("*.receipts"):
             receipts.unlink()
-    restore_without_the_others(cluster, cluster.holders[3:6])
+    pass_images_off_as_a_power_cut(cluster, cluster.holders[3:6])
 
 
 def test_a_recovery_takes_no_refused_upload_while_the_saved_block_may_be_away(start_cluster: StartCluster) -> None:
@@ -176,7 +175,9 @@ def test_a_recovery_takes_no_refused_upload_while_the_saved_block_may_be_away(st
     restore(cluster, cluster.holders[:4])
     done = cluster.run("recover", check=False)
     assert (saved.get(0).status, refused.put(0)) == (409, 503)
-    assert done.returncode == 3 and "started or written off: h4, h5" in done.stdout
+    assert done.returncode == 3 and "--write-off h4,h5`" in done.stdout
+    assert "started or revoked: h4, h5" in write_off(cluster, cluster.holders[4:])
+    assert (saved.get(0).status, refused.put(0)) == (404, 409)
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: saved.get(0).status == 200, "the block")
     saved.assert_reads_back()
@@ -364,7 +365,7 @@ def test_other_bytes_are_refused_if_no_running_node_has_a_trace_of_the_block(
     saved.put_all()
     put_images_back(cluster, cluster.holders[3:])
     assert other.put(0) == 503
-    assert "--accept-loss" in write_off(cluster, cluster.holders[:3])
+    assert "--power-cut" in write_off(cluster, cluster.holders[:3])
     assert other.put(0) == 503
     only_these_run(cluster, cluster.holders)
     assert other.put(0) == 409

@@ -10,7 +10,7 @@ import pytest
 
 from catalog_records import HOMES, flip
 from harness import StartCluster, wait_for
-from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
+from test_forgetful_catalog import only_these_run, put_images_back, take_images
 from test_recovery import await_recovery, write_off
 from test_revocations_at_upgrades import ask_etcd
 from test_sessions import status_for
@@ -85,13 +85,13 @@ def test_a_sound_catalog_records_no_copies_that_cannot_have_been_saved(start_clu
 def test_writing_off_the_holder_beside_two_emptied_ones_must_be_accepted(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
     saved.put_all()
     for holder in cluster.holders[1:3]:
         holder.wipe()
-    restore(cluster, cluster.holders[1:])
-    assert "--accept-loss" in write_off(cluster, cluster.holders[:1])
+    put_images_back(cluster, cluster.holders[1:])
+    assert "--power-cut" in write_off(cluster, cluster.holders[:1])
     assert other.put(0) == 503
     only_these_run(cluster, cluster.holders)
     await_recovery(cluster)

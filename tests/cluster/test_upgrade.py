@@ -31,7 +31,7 @@ def adopt(cluster: Cluster, stored: Path) -> None:
         member.restart()
     if not ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "origin"):
         wait_for(lambda: ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "tokens-void"), "the members' mark")
-    for key in "identity", "lost", "tokens-void":
+    for key in "identity", "lost", "tokens-void", "epoch", "holder-list", "names-in-doubt":
         ask_etcd(cluster, "del", DIRECTORY + key)
     cluster.gateways[0].wipe()
     fill_holders(cluster, stored)
@@ -72,6 +72,7 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     assert cluster.call("GET", "/v1/datasets", token=(tmp_path / "revoked.token").read_text()).status == 401
     assert ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "recall/format"), "which stops that release's gateways"
     expect_all_blocks(cluster, values)
+    assert "sealed" not in cluster.run("recover", check=False).stdout
     expect_true_frame(cluster, token, level=0)
     wait_for(lambda: "examined timestep 0 of partial" in cluster.gateways[0].log.read_text(), "its blocks' hashes")
     if release not in WITHOUT_DRAINS:
@@ -105,6 +106,7 @@ def test_a_releases_back_up_restores_whole(start_cluster: StartCluster, tmp_path
     cluster.restore(tmp_path / "catalog.db")
     fill_holders(cluster, tmp_path)
     cluster.up()
+    cluster.list_holders()
     wait_for(lambda: not status_of(cluster)["recovering"], "the catalog to recover")
     expect_all_blocks(cluster, np.load(tmp_path / "values.npy"))
     for token in "kept.token", "revoked.token":

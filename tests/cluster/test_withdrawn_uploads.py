@@ -85,7 +85,7 @@ def test_the_same_bytes_count_once_they_are_saved_though_no_receipt_is_left(star
     receipts.unlink()
     first.restart()
     lose_catalog(cluster)
-    write_off(cluster, others, "--accept-loss")
+    write_off(cluster, others)
     noise.assert_reads_back()
 
 
@@ -126,4 +126,5 @@ def test_no_recovery_saves_what_a_revoked_loader_has_left(
         lose_catalog(cluster)
         cluster.run("recover", check=False)
     assert noise.get(0).status == 404
-    noise.put_all().assert_reads_back()
+    if then == "a restart":
+        noise.put_all().assert_reads_back()

@@ -171,7 +171,8 @@ std::map<uint32_t, bool> BlockWriter::needs_summaries(const Pages& pages) {
 
 Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey timestep, const Pages& pages) {
   const std::string dataset_key = keys::kDatasets + dataset.description.name;
-  std::vector<KeyRange> wanted = {{dataset_key}, {keys::kFence}, {keys::kRecovering}, {keys::kBeacon}};
+  std::vector<KeyRange> wanted = {{dataset_key},   {keys::kFence}, {keys::kRecovering},
+                                  {keys::kBeacon}, {keys::kEpoch}, {keys::of(keys::kSealed, dataset.id)}};
   for (const auto& [number, has_saves] : needs_summaries(pages)) {
     wanted.push_back({keys::of(keys::kReplicas, keys::Page{timestep, number})});
     if (has_saves) wanted.push_back({keys::of(keys::kSummaries, keys::Page{timestep, number})});
@@ -202,7 +203,9 @@ Async<bool> BlockWriter::try_commit(const DatasetEntry& dataset, TimestepKey tim
   parse_record(found[keys::kFence].value, fence);
   co_await confirm_fenced(pages, fence, found[keys::kFence].revision, patience);
   Directory state;
-  state.apply(found[keys::kRecovering]);
+  // Whatever seals a dataset changes the first of these too.
+  for (const std::string& key : {keys::kRecovering, keys::kEpoch, keys::of(keys::kSealed, dataset.id)})
+    state.apply(found[key]);
 
   Txn txn;
   std::vector<size_t> to_pack;
@@ -219,7 +222,7 @@ Async<bool> BlockWriter::try_commit(const DatasetEntry& dataset, TimestepKey tim
   for (const auto& [numbers, items] : pages) {
     for (auto first = items.begin(), end = first; first != items.end(); first = end) {
       end = std::find_if(first, items.end(), [&](const Item& item) { return item.request != first->request; });
-      apply_request({first, end}, fence, is_closed(state, dataset), drafts);
+      apply_request({first, end}, fence, is_closed(state, dataset) || is_sealed(state, dataset), drafts);
     }
   }
   for (auto& [number, draft] : drafts) {

@@ -1,5 +1,7 @@
 #include "catalog/records/recovering.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "catalog/records/keys.h"
@@ -11,6 +13,16 @@ namespace {
 
 void plan_generation(Txn& txn) { txn.puts.push_back({keys::kGeneration, std::to_string(random_id())}); }
 
+void plan_going_back(Txn& txn) {
+  for (const std::string& key : {keys::kRecovering, keys::kLost, keys::kNamesInDoubt, keys::kTokensVoid})
+    txn.puts.push_back({key});
+}
+
+bool has_missed_holders(const Directory& directory) {
+  return std::ranges::any_of(directory.write_offs.holders(),
+                             [](const auto& entry) { return entry.second.after_loss(); });
+}
+
 }  // namespace
 
 void plan_check(Txn& txn) {
@@ -18,9 +30,30 @@ void plan_check(Txn& txn) {
   txn.puts.push_back({keys::kRecovering});
 }
 
+void plan_sign(const Directory& directory, Txn& txn) {
+  if (directory.is_lost) return;
+  if (was_never_used(directory)) return plan_loss(txn);
+  plan_going_back(txn);
+  record::WriteOffs lapsed = directory.write_offs;
+  for (auto& [holder, write_off] : *lapsed.mutable_holders()) write_off.set_generation(~directory.generation);
+  txn.puts.push_back({keys::kWriteOffs, lapsed.SerializeAsString()});
+}
+
+void plan_sign(const Directory& directory, const DatasetEntry& dataset, Txn& txn) {
+  if (!is_sealed(directory, dataset)) {
+    txn.puts.push_back({keys::of(keys::kSealed, dataset.id)});
+  } else if (directory.find(dataset.id) || has_missed_holders(directory)) {
+    return;
+  }
+  plan_sign(directory, txn);
+}
+
 void plan_loss(Txn& txn) {
-  for (const std::string& key : {keys::kRecovering, keys::kLost, keys::kNamesInDoubt, keys::kTokensVoid})
-    txn.puts.push_back({key});
+  const std::string epoch = std::to_string(random_id());
+  txn.puts.push_back({keys::kEpoch, epoch});
+  txn.puts.push_back({keys::kEpochs + epoch});
+  txn.puts.push_back({keys::kHolderList});
+  plan_going_back(txn);
 }
 
 void plan_restore(Txn& txn) {
@@ -57,17 +90,14 @@ void plan_listing(const Directory& directory, const std::set<HolderId>& holders,
     if (!holders.contains(holder.id()) && !may_have_forgotten_blocks_of(directory, holder.id()))
       state.add_listed(holder.id());
   }
-  bool resumes_after_loss = false;
   for (const HolderId holder : holders) {
     if (std::ranges::count(state.doubted(), holder) == 0) state.add_doubted(holder);
-    if (was_written_off(directory, holder))
-      resumes_after_loss |= directory.write_offs.holders().at(holder).after_loss();
   }
   txn.puts.push_back({keys::kRecovering, state.SerializeAsString()});
-  if (resumes_after_loss) txn.puts.push_back({keys::kLost});
 }
 
 void plan_closing(const Directory& directory, Txn& txn) {
+  if (std::ranges::any_of(txn.puts, [](const auto& put) { return put.key == keys::kRecovering; })) return;
   record::Recovering state = directory.recovering.value_or(record::Recovering());
   state.clear_since();
   txn.puts.push_back({keys::kRecovering, state.SerializeAsString()});
@@ -84,6 +114,22 @@ bool may_lack_timesteps(const Directory& directory, const DatasetEntry& dataset,
 Fault closed_meanwhile() {
   return {FaultKind::unavailable, "recovering",
           "the catalog is recovering, so older datasets cannot change: see `dlvr status`, and repeat the call"};
+}
+
+bool was_never_used(const Directory& directory) {
+  return directory.epoch == 0 && directory.datasets.empty() && directory.deleted.empty();
+}
+
+bool is_sealed(const Directory& directory, const DatasetEntry& dataset) {
+  return dataset.epoch != directory.epoch || directory.sealed.contains(dataset.id);
+}
+
+void require_unsealed(const Directory& directory, const DatasetEntry& dataset) {
+  if (!is_sealed(directory, dataset)) return;
+  throw Fault(FaultKind::conflict, "sealed",
+              fmt::format("the dataset \"{0}\" is sealed, since it was made before a loss of the catalog, so it takes "
+                          "nothing new. Load into another name, or go on in a copy: `dlvr dataset copy {0} NEW`",
+                          dataset.description.name));
 }
 
 void stamp(DatasetEntry& dataset, const Directory& directory) { ++dataset.stamp.edits[directory.generation]; }

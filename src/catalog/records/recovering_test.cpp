@@ -56,13 +56,67 @@ TEST_F(RecoveringTest, OneHoldersNewsNeedsOnlyThatHolderUntilItProvesALoss) {
   EXPECT_TRUE(directory.is_lost);
 }
 
-TEST_F(RecoveringTest, AHolderThatWasWrittenOffAfterALossResumesIt) {
+TEST_F(RecoveringTest, AKnownLossSealsOlderDatasetsAndAPowerCutNone) {
+  const DatasetEntry older{.id = 1};
+  plan_check(txn);
+  commit();
+  EXPECT_FALSE(is_sealed(directory, older));
+  plan_restore(txn);
+  commit();
+  const DatasetEntry newer{.id = 2, .epoch = directory.epoch};
+  EXPECT_TRUE(is_sealed(directory, older));
+  EXPECT_FALSE(is_sealed(directory, newer));
+  plan_restore(txn);
+  commit();
+  EXPECT_TRUE(is_sealed(directory, older));
+  EXPECT_TRUE(is_sealed(directory, newer));
+}
+
+TEST_F(RecoveringTest, AHoldersSignSealsOnlyItsDataset) {
+  const DatasetEntry concerned{.id = 1}, other{.id = 2};
+  directory.datasets["other"] = std::make_shared<DatasetEntry>(other);
+  plan_sign(directory, concerned, txn);
+  commit();
+  EXPECT_TRUE(directory.is_lost);
+  EXPECT_TRUE(is_sealed(directory, concerned));
+  EXPECT_FALSE(is_sealed(directory, other));
+}
+
+TEST_F(RecoveringTest, ASignInAnUnusedCatalogIsAKnownLoss) {
+  plan_sign(directory, txn);
+  commit();
+  EXPECT_NE(directory.epoch, 0);
+}
+
+TEST_F(RecoveringTest, WhatAHolderBringsBackFromAnEarlierLossIsNoNewOne) {
+  directory.epoch = 7;
+  (*directory.write_offs.mutable_holders())[1].set_after_loss(true);
+  plan_sign(directory, {.id = 1}, txn);
+  EXPECT_TRUE(txn.puts.empty());
+}
+
+TEST_F(RecoveringTest, AHolderThatWasWrittenOffAfterALossIsListedWithoutAnother) {
   (*directory.write_offs.mutable_holders())[1].set_after_loss(true);
   (*directory.write_offs.mutable_holders())[2].set_after_loss(true);
   plan_listing(directory, {1}, txn);
   commit();
-  EXPECT_TRUE(directory.is_lost);
+  EXPECT_FALSE(directory.is_lost);
   EXPECT_THAT(directory.recovering.value().listed(), ElementsAre(0));
+}
+
+TEST_F(RecoveringTest, OnlyAKnownLossAwaitsTheOperatorsList) {
+  directory.epoch = 7;
+  (*directory.write_offs.mutable_holders())[1].set_generation(directory.generation);
+  plan_sign(directory, txn);
+  commit();
+  EXPECT_FALSE(awaits_holders(directory));
+  EXPECT_FALSE(is_written_off(directory, 1));
+  directory.apply({.key = keys::kHolderList, .value = "0\n1\n"});
+  EXPECT_THAT(directory.holder_list.value(), ElementsAre("0", "1"));
+  plan_loss(txn);
+  commit();
+  EXPECT_TRUE(awaits_holders(directory));
+  EXPECT_THAT(directory.holder_list.value(), ElementsAre());
 }
 
 TEST_F(RecoveringTest, AWriteOffCountsOnlyInItsOwnGeneration) {

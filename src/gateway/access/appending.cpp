@@ -46,6 +46,7 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
       return;
     permit.require();
     if (is_closed(directory, *dataset)) throw closed_meanwhile();
+    require_unsealed(directory, *dataset);
     // A derived dataset only follows its first input.
     if (grown.description.expression.empty()) require_family_in_step(directory, *dataset, grown.description);
     grown.appended += grown.description.timesteps - before;

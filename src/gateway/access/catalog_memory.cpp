@@ -52,7 +52,6 @@ void note_holders(const Directory& directory, record::SeenRevision& seen) {
 
 void note_recollection(const Context& context, record::SeenRevision& seen) {
   const std::map<DatasetId, DatasetStamp>& on_record = context.catalog.directory().deleted;
-  seen.set_is_blank(context.recollection.is_blank);
   seen.clear_deleted();
   for (const auto& [dataset, stamp] : on_record) seen.add_deleted(dataset);
   for (const DatasetId dataset : context.recollection.deleted) {
@@ -75,8 +74,7 @@ CatalogMemory::CatalogMemory(Context& context)
       file_(context.node.config().data_dir / "seen-1/revision/revision"),
       authority_(authority_checksum(context.node)),
       seen_(read_seen(file_)) {
-  context.recollection = {.deleted = {seen_.deleted().begin(), seen_.deleted().end()},
-                          .is_blank = seen_.catalog() == 0 || seen_.is_blank()};
+  context.recollection = {.deleted = {seen_.deleted().begin(), seen_.deleted().end()}};
   context.catalog.on_edition([this] {
     if (first_revision_ == 0) exit_if_foreign(context_.catalog.directory());
     forget_if_sound();
@@ -111,6 +109,11 @@ bool CatalogMemory::has_gone_back(ClusterId catalog) const {
          std::ranges::count(seen_.former_catalogs(), catalog) > 0;
 }
 
+// Another gateway has noticed first. All that this one remembers is sealed then.
+bool CatalogMemory::has_begun_anew(const Directory& directory) const {
+  return directory.epoch != seen_.epoch() && (seen_.epoch() == 0 || directory.epochs.contains(seen_.epoch()));
+}
+
 bool CatalogMemory::has_run_on_another(ClusterId catalog) const {
   return seen_.catalog() != 0 && seen_.catalog() != catalog;
 }
@@ -127,8 +130,11 @@ void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Tx
   const bool is_another = directory.identity.empty() ? has_run_on_another(catalog) : directory.identity != identity;
   // The back-up may name gateways that were retired since. All others have to start again, and then add themselves.
   if (is_another) txn.deletes.push_back(KeyRange::under(keys::kGateways));
+  if (was_used && directory.authorities.empty() && (is_another || directory.holder_list))
+    txn.puts.push_back({keys::kUnadopted});
   const StartSign otherwise = directory.identity.empty() ? StartSign::doubt : StartSign::none;
-  plan_start(directory, is_another || has_gone_back(catalog) ? StartSign::loss : otherwise, txn);
+  plan_start(directory,
+             is_another || (has_gone_back(catalog) && !has_begun_anew(directory)) ? StartSign::loss : otherwise, txn);
 }
 
 // Puts back some of the holders, or one of the revocations, that the catalog has forgotten. False if there are none.
@@ -141,7 +147,7 @@ bool CatalogMemory::plan_holders(const Directory& directory, Txn& txn) const {
     txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
   }
   if (!txn.puts.empty()) {
-    plan_loss(txn);
+    plan_sign(directory, txn);
     return true;
   }
   return std::ranges::any_of(seen_.holders(), [&](const auto& holder) {
@@ -164,7 +170,9 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
 
 Async<> CatalogMemory::keep_noting(ClusterId catalog) {
   asio::thread_pool disk(1);  // One that hangs must not take a worker with it.
-  record::SeenRevision seen;
+  record::SeenRevision seen = seen_;
+  seen.clear_revision();
+  seen.clear_former_catalogs();
   seen.set_catalog(catalog);
   seen.set_authority(authority_);
   for (const ClusterId former : seen_.former_catalogs()) {
@@ -182,7 +190,8 @@ Async<> CatalogMemory::keep_noting(ClusterId catalog) {
       continue;
     }
     seen.set_revision(revision);
-    if (std::exchange(edition, directory.edition) != directory.edition) {
+    if (std::exchange(edition, directory.edition) != directory.edition && !may_be_foreign(directory)) {
+      seen.set_epoch(directory.epoch);
       note_holders(directory, seen);
       note_recollection(context_, seen);
     }

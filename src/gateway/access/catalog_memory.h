@@ -17,6 +17,7 @@ class CatalogMemory {
  private:
   bool has_run_on_another(ClusterId catalog) const;
   bool has_gone_back(ClusterId catalog) const;
+  bool has_begun_anew(const Directory& directory) const;
   void plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const;
   bool plan_holders(const Directory& directory, Txn& txn) const;
   void exit_if_foreign(const Directory& directory) const;

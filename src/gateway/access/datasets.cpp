@@ -85,6 +85,7 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
       if (dataset.description == found->second->description && dataset.family == found->second->family) return;
       permit.require_for(keys::kDatasets + description.name, directory);
       if (is_closed(directory, dataset)) throw closed_meanwhile();
+      require_unsealed(directory, dataset);
       return put(dataset, directory, txn);
     }
     if (revocations.is_pending(subject)) return;  // Some gateway may still draw the name's last bearer.
@@ -98,6 +99,7 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
       dataset.cluster_edge = source->cluster_edge;
       dataset.appended = std::min(source->appended, description.timesteps - 1);  // A load may describe it without them.
     }
+    dataset.epoch = directory.epoch;
     if (!description.beside.empty())
       dataset.cluster_edge = put_beside(description.beside, directory, dataset)->cluster_edge;
     put(dataset, directory, txn);

@@ -27,6 +27,7 @@ RevocationCopies::RevocationCopies(Context& context, const Session& session)
 }
 
 void RevocationCopies::follow_directory() {
+  if (may_be_foreign(context_.catalog.directory())) return;
   const size_t before = in_order_.size();
   for (const std::string& hash : context_.catalog.directory().lost_tokens) {
     if (!tokens_.insert(hash).second) continue;

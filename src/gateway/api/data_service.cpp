@@ -25,6 +25,7 @@
 #include "gateway/cluster/status.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recovery.h"
+#include "gateway/recovery/site_list.h"
 #include "gateway/reduce/copying.h"
 #include "gateway/reduce/deriving.h"
 #include "gateway/reduce/reducing.h"
@@ -587,10 +588,15 @@ Async<ClusterStatus> DataService::status() {
   co_return status;
 }
 
-void DataService::start_recovery(Permit permit) { parts_->recovery.start(std::move(permit)); }
+void DataService::start_recovery(Permit permit, RecoveryChoices choices) {
+  parts_->recovery.start(std::move(permit), std::move(choices));
+}
+Async<void> DataService::take_site_list(SiteList site, Permit permit) {
+  return dlvr::take_site_list(parts_->context, std::move(site), std::move(permit));
+}
 const RecoveryReport& DataService::recovery() const { return parts_->recovery.report(); }
-Async<void> DataService::write_off_holders(std::vector<std::string> names, bool accepts_loss, Permit permit) {
-  return dlvr::write_off_holders(parts_->context, std::move(names), accepts_loss, std::move(permit));
+Async<void> DataService::write_off_holders(std::vector<std::string> names, bool is_power_cut, Permit permit) {
+  return dlvr::write_off_holders(parts_->context, std::move(names), is_power_cut, std::move(permit));
 }
 
 Async<void> DataService::drain(std::string holder, bool draining, Permit permit) {

@@ -23,7 +23,9 @@
 namespace dlvr {
 
 class Node;
+struct RecoveryChoices;
 struct RecoveryReport;
+struct SiteList;
 struct ReductionHooks;
 struct ReductionRequest;
 namespace wire {
@@ -153,10 +155,11 @@ class DataService {
   Async<ClusterStatus> status();
 
   // Starts rebuilding the catalog from the holders, unless that is under way here.
-  void start_recovery(Permit permit);
+  void start_recovery(Permit permit, RecoveryChoices choices);
+  Async<void> take_site_list(SiteList site, Permit permit);
   const RecoveryReport& recovery() const;
   // See write_off_holders().
-  Async<void> write_off_holders(std::vector<std::string> names, bool accepts_loss, Permit permit);
+  Async<void> write_off_holders(std::vector<std::string> names, bool is_power_cut, Permit permit);
 
   // Starts moving every copy off the holder, or calls that off.
   Async<void> drain(std::string holder, bool draining, Permit permit);

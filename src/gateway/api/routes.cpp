@@ -8,13 +8,13 @@
 #include "common/http/link_headers.h"
 #include "common/http/url.h"
 #include "common/protocol/dataset_json.h"
-#include "common/protocol/recovery_report.h"
 #include "gateway/api/caller.h"
 #include "gateway/api/change_route.h"
 #include "gateway/api/copy_route.h"
 #include "gateway/api/derivation_route.h"
 #include "gateway/api/look_routes.h"
 #include "gateway/api/posted_frame.h"
+#include "gateway/api/recovery_routes.h"
 #include "gateway/api/reduction_route.h"
 #include "gateway/api/voxel_routes.h"
 #include "gateway/api/web_files.h"
@@ -259,31 +259,6 @@ Async<Answer> write_off_gateway(Call& call) {
   co_return done();
 }
 
-Async<Answer> get_recovery(Call& call) {
-  const RecoveryReport report = call.api.data.recovery();
-  co_return co_await answer_with(call, report);
-}
-
-Async<Answer> start_recovery(Call& call) {
-  call.api.data.start_recovery(call.permit);
-  return get_recovery(call);
-}
-
-Async<Answer> write_off_holders(Call& call) {
-  const auto parse = [&] {
-    const Json json = parse_json(call.body, "the write-off");
-    const JsonField field(json);
-    field.allow_only({"holders", "accept_loss"});
-    std::vector<std::string> names;
-    for (const JsonField& name : field["holders"].items()) names.push_back(name.text());
-    const std::optional<JsonField> accepts_loss = field.find("accept_loss");
-    return std::pair(names, accepts_loss && accepts_loss->boolean());
-  };
-  const auto asked = co_await call.off_loop(parse);
-  co_await call.api.data.write_off_holders(asked.first, asked.second, call.permit);
-  co_return done();
-}
-
 constexpr Route kRoutes[] = {
     {"GET", "/healthz", std::nullopt, Body::none, get_health},
     {"GET", "/*", std::nullopt, Body::none, get_file},
@@ -323,7 +298,8 @@ constexpr Route kRoutes[] = {
     {"PUT", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<true>>},
     {"DELETE", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<false>>},
     {"POST", "/v1/holders/*/drain/check", Rights::admin, Body::none, check_drain},
-    {"POST", "/v1/recovery", Rights::admin, Body::none, start_recovery},
+    {"POST", "/v1/recovery", Rights::admin, Body::other, start_recovery},
+    {"POST", "/v1/recovery/holders", Rights::admin, Body::other, change<list_site>},
     {"GET", "/v1/recovery", Rights::admin, Body::none, get_recovery},
     {"POST", "/v1/recovery/write-offs", Rights::admin, Body::other, change<write_off_holders>},
 };

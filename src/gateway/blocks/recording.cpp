@@ -85,6 +85,7 @@ Async<> await_opening(Catalog& catalog, const DatasetEntry& dataset) {
     if (Clock::now() >= deadline) throw closed_meanwhile();
     co_await catalog.changed().wait(deadline);
   }
+  require_unsealed(catalog.directory(), dataset);
 }
 
 // `upload` is null for repair.

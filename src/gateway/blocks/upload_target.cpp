@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "catalog/records/recovering.h"
+
 namespace dlvr {
 namespace {
 
@@ -37,9 +39,15 @@ Async<DatasetPtr> find_same_dataset(Context& context, std::string name, std::opt
 }
 
 Async<> require_not_forgotten(Context& context, Recovery& recovery, UploadTarget target, std::vector<BlockId> blocks) {
-  const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);
-  const auto is_on_record = [&](BlockId block) { return is_saved(block_table.replicas()[block]); };
-  co_await recovery.require_open(target.dataset, std::ranges::all_of(blocks, is_on_record));
+  const std::function are_on_record = [&]() -> Async<bool> {
+    const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);
+    co_return std::ranges::all_of(blocks, [&](BlockId block) { return is_saved(block_table.replicas()[block]); });
+  };
+  bool is_repeat = co_await are_on_record();
+  co_await recovery.require_open(target.dataset, is_repeat);
+  // The recovery that it has waited for may have found them.
+  if (!is_repeat && is_sealed(context.catalog.directory(), *target.dataset)) is_repeat = co_await are_on_record();
+  if (!is_repeat) require_unsealed(context.catalog.directory(), *target.dataset);
   target.require_standing(context.catalog.directory());
 }
 

@@ -48,6 +48,10 @@ Context::Context(Node& node, asio::thread_pool& prompt_workers, asio::thread_poo
   spawn(node.loop(), keep_ready_marks(catalog, [this] { return directs(); }));
 }
 
+bool Context::directs() const {
+  return catalog.is_up() && catalog.directory().director == node.config().name && !awaits_holders(catalog.directory());
+}
+
 Async<DatasetPtr> Context::find_dataset(std::string name) { return find_dataset(std::move(name), 0); }
 
 Async<DatasetPtr> Context::find_dataset(std::string name, uint32_t timestep) {

@@ -16,7 +16,6 @@ namespace dlvr {
 // What a gateway's disk adds to a catalog that may have gone back. It is cleared once the catalog is sound.
 struct Recollection {
   std::set<DatasetId> deleted;
-  bool is_blank = false;  // The disk was empty, so nothing here would show that the catalog has gone back.
 };
 
 // What all parts of the DataService work with.
@@ -43,8 +42,8 @@ struct Context {
   // Loads the timestep first, if need be.
   Async<BlockTable> block_table(DatasetPtr dataset, uint32_t timestep);
 
-  // Whether this gateway directs repair, as far as it knows.
-  bool directs() const { return catalog.is_up() && catalog.directory().director == node.config().name; }
+  // Whether this gateway directs repair, as far as it knows. None does while a recovery awaits the holders.
+  bool directs() const;
 
   Duration repair_grace() const { return from_seconds(node.config().policy.repair_grace_s); }
   GracePeriods grace_periods() const { return {repair_grace(), from_seconds(node.config().policy.part_time_grace_s)}; }

@@ -240,6 +240,7 @@ bool NoteSender::is_up_to_date(HolderId holder, Revision edition) const {
 // Some of the notes that the holder lacks, if it lacks any.
 wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   wire::KeepDatasetNotes request;
+  if (may_be_foreign(catalog_.directory())) return request;
   const bool is_sound = is_sound_();
   const auto may_add = [&](DatasetId dataset) {
     return (is_sound || !noted.unreadable.contains(dataset)) && request.notes_size() < kNotesForEachCall &&

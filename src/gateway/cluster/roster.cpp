@@ -23,6 +23,7 @@ constexpr Duration kReturnPatience = 2s;  // A holder that is back may not have 
 constexpr Duration kRoomPollInterval = 20s;
 constexpr Duration kRoomRecheckInterval = 500ms;
 constexpr Duration kReplacedPollInterval = 500ms;
+constexpr Duration kRefusalMemory = 10s;  // A holder that is refused tries each gateway in turn.
 constexpr size_t kMaxAddressLength = 300;
 
 int64_t now_unix_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
@@ -42,17 +43,24 @@ Async<> require_no_namesake(Roster& roster, HolderId holder, uint64_t run, uint6
   throw name_in_use(*roster.find(holder)->link);
 }
 
+enum class Folder { own, foreign, unknown };
+
 // A folder that names no authority is told by its datasets. Holders note them all, deleted ones too, and ids are
 // random. So it has one in common with any catalog of its own cluster, unless that has lost some.
-bool is_foreign(const wire::Join& join, const std::string& name, const Directory& directory) {
-  if (join.other_authority() != 0) return !directory.authorities.contains(join.other_authority());
+Folder folder_of(const wire::Join& join, const std::string& name, const Directory& directory) {
+  if (directory.adopted.contains(name)) return Folder::own;
+  if (join.other_authority() != 0)
+    return directory.authorities.contains(join.other_authority()) ? Folder::own : Folder::foreign;
+  const auto is_ours = [&](DatasetId id) { return directory.deleted.contains(id) || directory.find(id); };
+  if (join.unvouched_datasets().empty() || std::ranges::any_of(join.unvouched_datasets(), is_ours)) return Folder::own;
   const auto known = directory.holders.find(name);
   const bool may_be_forgotten = directory.is_lost || (directory.datasets.empty() && directory.deleted.empty()) ||
                                 (known != directory.holders.end() && was_written_off(directory, known->second.id()));
-  const auto is_ours = [&](DatasetId id) { return directory.deleted.contains(id) || directory.find(id); };
-  return !may_be_forgotten && !join.unvouched_datasets().empty() &&
-         std::ranges::none_of(join.unvouched_datasets(), is_ours);
+  return may_be_forgotten ? Folder::unknown : Folder::foreign;
 }
+
+// Only the operator's list has named it.
+bool has_never_joined(const record::Holder& holder) { return holder.group().empty(); }
 
 }  // namespace
 
@@ -101,7 +109,9 @@ Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
 }
 
 void Roster::follow_directory() {
+  std::set<std::string> kept_out;
   for (const auto& [name, record] : catalog_.directory().holders) {
+    if (is_kept_out(catalog_.directory(), record.id())) kept_out.insert(name);
     if (record.revoked()) node_.endpoint().revoke_holder(name);
     const auto id = static_cast<HolderId>(record.id());
     node_.fleet().set_member(id, name, record.group(), record.address());
@@ -115,6 +125,8 @@ void Roster::follow_directory() {
     member.joining_speed = record.speed();
     member.attendance = Attendance(record);
   }
+  node_.endpoint().keep_out(std::move(kept_out));
+  std::erase_if(unadopted_, [this](const auto& entry) { return catalog_.directory().adopted.contains(entry.first); });
 }
 
 const Roster::Member* Roster::find(HolderId id) const {
@@ -271,7 +283,7 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
   bool is_current = false;
   const auto is_recorded = [&] {
     const auto found = catalog_.directory().holders.find(peer.name);
-    if (found == catalog_.directory().holders.end()) return false;
+    if (found == catalog_.directory().holders.end() || has_never_joined(found->second)) return false;
     if (found->second.group() != peer.group) {
       throw Fault(FaultKind::conflict, "other_group", "a holder cannot change its group: give it a new name");
     }
@@ -279,13 +291,7 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
            (!is_current || found->second.certificate_expires_s() == peer.expires_s);
   };
   const std::function plan = [this](const Directory& directory, Txn& txn) { record_joins(directory, txn); };
-  if (is_foreign(request.message, peer.name, catalog_.directory())) {
-    co_await catalog_.catch_up();
-    if (is_foreign(request.message, peer.name, catalog_.directory())) {
-      spdlog::warn("holder {} is refused, since its folder has the data of another cluster", peer.name);
-      throw Fault(FaultKind::conflict, "other_cluster", "its folder has the data of another cluster");
-    }
-  }
+  co_await require_own_folder(request.message, peer.name);
   const Freshness freshness = co_await catalog_.try_catch_up();
   is_current = freshness == Freshness::current;  // A holder that is on record may return without the catalog.
   if (catalog_.was_replaced()) throw Etcd::restored();
@@ -311,8 +317,34 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
     }
   }
   joining_.erase(peer.name);
+  const std::function end_adoption = [&](const Directory&, Txn& txn) {
+    txn.deletes.push_back({keys::kAdopted + peer.name});
+  };
+  if (catalog_.directory().adopted.contains(peer.name)) co_await catalog_.edit(end_adoption);
   Parcel<wire::Joined> joined;
   co_return joined;
+}
+
+Async<> Roster::require_own_folder(const wire::Join& join, const std::string& name) {
+  if (folder_of(join, name, catalog_.directory()) != Folder::own) co_await catalog_.catch_up();
+  const Folder folder = folder_of(join, name, catalog_.directory());
+  unadopted_.erase(name);
+  if (folder == Folder::own) co_return;
+  if (folder == Folder::foreign) {
+    spdlog::warn("holder {} is refused, since its folder has the data of another cluster", name);
+    throw Fault(FaultKind::conflict, "other_cluster", "its folder has the data of another cluster");
+  }
+  unadopted_[name] = Clock::now();
+  throw Fault(FaultKind::conflict, "not_adopted",
+              "nothing shows that its folder is this cluster's. If it is, run `dlvr recover --adopt " + name + "`");
+}
+
+std::vector<std::string> Roster::unadopted() const {
+  std::vector<std::string> names;
+  for (const auto& [name, refused_at] : unadopted_) {
+    if (Clock::now() < refused_at + kRefusalMemory) names.push_back(name);
+  }
+  return names;
 }
 
 void Roster::record_joins(const Directory& directory, Txn& txn) {
@@ -322,7 +354,7 @@ void Roster::record_joins(const Directory& directory, Txn& txn) {
     if (known == directory.holders.end()) {
       record.set_id(next_id++);
       record.set_newcomer(!directory.datasets.empty());
-    } else if (known->second.group() == record.group() &&
+    } else if ((known->second.group() == record.group() || has_never_joined(known->second)) &&
                (known->second.address() != record.address() || known->second.part_time() != record.part_time() ||
                 known->second.certificate_expires_s() != record.certificate_expires_s())) {
       const record::Holder changed = std::exchange(record, known->second);

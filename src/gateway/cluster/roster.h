@@ -59,6 +59,9 @@ class Roster {
   const Member* find(HolderId id) const;
   wire::Source source(HolderId id) const;
 
+  // Those that were refused lately, since only the operator can tell whether their folders are this cluster's.
+  std::vector<std::string> unadopted() const;
+
   PlacementWeights weights() const;
 
   // Those that have not failed, are not draining, and have room for `bytes`. Their room is counted in such units, and
@@ -119,6 +122,7 @@ class Roster {
   Async<> while_up(HolderId id, Exchange exchange, Duration timeout);
   void follow_directory();
   Async<Parcel<wire::Joined>> join(Incoming<wire::Join> request);
+  Async<> require_own_folder(const wire::Join& join, const std::string& name);
   void record_joins(const Directory& directory, Txn& txn);
   Async<> ask_room(HolderId id);
   Async<> poll_rooms();
@@ -129,6 +133,7 @@ class Roster {
   std::map<HolderId, Member> members_;
   std::map<std::string, int> group_numbers_;
   std::map<std::string, record::Holder> joining_;  // By name. One transaction records many.
+  std::map<std::string, Time> unadopted_;          // When each was last refused.
   std::multimap<HolderId, Signal*> callers_;
   Signal changed_;
 };

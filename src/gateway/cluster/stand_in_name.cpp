@@ -11,11 +11,8 @@ std::string stand_in_name(std::string_view name, DatasetId id) {
 }
 
 bool is_guessed(DatasetId id, uint64_t name_checksum) {
-  const auto is_named = [&](std::string_view name) {
-    return checksum(std::as_bytes(std::span(name))) == name_checksum;
-  };
-  // A dataset that truly has that name gets the same stand-in.
-  return is_named(stand_in_name(kUnknownName, id)) || is_named(kUnknownName);
+  const std::string name = stand_in_name(kUnknownName, id);
+  return checksum(std::as_bytes(std::span(name))) == name_checksum;
 }
 
 bool is_guessed(const DatasetEntry& dataset) {

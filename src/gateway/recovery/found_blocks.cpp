@@ -1,11 +1,12 @@
 #include "gateway/recovery/found_blocks.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace dlvr {
 
 FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> copies,
-                          const std::set<BlockKey>& superseded, const std::set<BlockKey>& refused) {
+                          const std::set<BlockKey>& superseded, const std::set<BlockKey>& refused, HolderId preferred) {
   std::erase_if(copies, [&](const FoundCopy& copy) {
     return copy.block >= on_record.replicas().size() || is_saved(on_record.replicas()[copy.block]);
   });
@@ -15,7 +16,6 @@ FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> co
     const BlockId block = copy->block;
     std::vector<FoundBlock> contents;
     for (; copy != copies.end() && copy->block == block; ++copy) {
-      if (superseded.contains({on_record.key(), block, copy->fingerprint})) continue;
       if (contents.empty() || contents.back().fingerprint != copy->fingerprint) {
         contents.push_back({block, copy->fingerprint});
       }
@@ -25,14 +25,22 @@ FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> co
     if (std::ranges::any_of(contents, &FoundBlock::has_receipt)) {
       std::erase_if(contents, [](const FoundBlock& content) { return !content.has_receipt; });
     }
-    const auto is_refused = [&](const FoundBlock& content) {
-      return !content.has_receipt && refused.contains({on_record.key(), block, content.fingerprint});
+    const auto leave_out = [&](const std::set<BlockKey>& marked) {
+      return std::erase_if(contents, [&](const FoundBlock& content) {
+        return !content.has_receipt && marked.contains({on_record.key(), block, content.fingerprint});
+      });
     };
-    if (std::erase_if(contents, is_refused) > 0 && contents.empty()) continue;
+    leave_out(superseded);
+    if (leave_out(refused) > 0 && contents.empty()) continue;
+    const auto is_preferred = [&](const FoundBlock& content) {
+      return std::ranges::count(content.holders, preferred) > 0;
+    };
+    if (std::ranges::any_of(contents, is_preferred)) std::erase_if(contents, std::not_fn(is_preferred));
     if (contents.size() == 1) {
       found.clear.push_back(std::move(contents[0]));
     } else {
       found.disputed.push_back(block);
+      found.rivals.insert(found.rivals.end(), contents.begin(), contents.end());
     }
   }
   return found;

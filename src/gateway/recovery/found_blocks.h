@@ -27,14 +27,16 @@ struct FoundBlock {
 
 struct FoundBlocks {
   std::vector<FoundBlock> clear;
-  std::vector<BlockId> disputed;  // Nothing tells which content, if any, was the saved one.
+  std::vector<BlockId> disputed;   // Nothing tells which content, if any, was the saved one.
+  std::vector<FoundBlock> rivals;  // Their contents.
 };
 
-// Leaves out the blocks that are on record. One copy is enough, since a saved block may have lost two. `superseded` is
-// the content that is known to have lost a race. Of the others, one with a receipt beats those without.
-// What a `refused` upload has left counts only with a receipt.
+// Leaves out the blocks that are on record. One copy is enough, since a saved block may have lost two. A content with a
+// receipt beats those without. One that is `superseded`, as by a race, or `refused`, counts only with a receipt.
+// Of several that are left, the one wins that the `preferred` holder has.
 FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> copies,
-                          const std::set<BlockKey>& superseded, const std::set<BlockKey>& refused = {});
+                          const std::set<BlockKey>& superseded, const std::set<BlockKey>& refused = {},
+                          HolderId preferred = kNoHolder);
 
 // What decides whether a holder goes on record. Lists of these are by holder.
 struct HomeStanding {

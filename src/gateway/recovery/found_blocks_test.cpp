@@ -48,8 +48,17 @@ TEST(FoundBlocks, OneReceiptBeatsAnyNumberOfCopiesButNotAnotherReceipt) {
                                            {2, 30, 0, true},
                                            {2, 31, 1}},
                                           {{kKey, 2, 30}});
-  EXPECT_THAT(found.clear, ElementsAre(FoundBlock{0, 11, {3, 4}, true}, FoundBlock{2, 31, {1}}));
+  EXPECT_THAT(found.clear, ElementsAre(FoundBlock{0, 11, {3, 4}, true}, FoundBlock{2, 30, {0}, true}));
   EXPECT_THAT(found.disputed, ElementsAre(1));
+}
+
+TEST(FoundBlocks, OnlyTheAdminChoosesBetweenTwoReceipts) {
+  const std::vector<FoundCopy> copies = {{0, 10, 0, true}, {0, 11, 1, true}, {1, 20, 0, true}, {1, 21, 1}};
+  const std::set<BlockKey> superseded = {{kKey, 0, 10}};
+  EXPECT_THAT(choose_blocks(three_blocks(), copies, superseded).rivals,
+              ElementsAre(FoundBlock{0, 10, {0}, true}, FoundBlock{0, 11, {1}, true}));
+  EXPECT_THAT(choose_blocks(three_blocks(), copies, superseded, {}, 1).clear,
+              ElementsAre(FoundBlock{0, 11, {1}, true}, FoundBlock{1, 20, {0}, true}));
 }
 
 TEST(FoundBlocks, ReplicasAreCopiesThatExistInDifferentGroups) {

@@ -50,6 +50,11 @@ Async<> read_list(Roster& roster, HolderId holder, Noted& noted) {
   }
 }
 
+Setback setback_of(const Directory& directory) {
+  if (!awaits_holders(directory)) return directory.is_lost ? Setback::loss : Setback::none;
+  return directory.holder_list->empty() || directory.is_unadopted ? Setback::unlisted : Setback::unheard;
+}
+
 }  // namespace
 
 Async<> record_forgotten_holders(Context& context, const Permit& permit) {
@@ -71,7 +76,7 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
       record.set_address(holder.address());
       txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
     }
-    if (!txn.puts.empty() && !directory.is_lost) plan_loss(txn);
+    if (!txn.puts.empty()) plan_sign(directory, txn);
     for (auto [name, record] : directory.holders) {
       if (!noted.contains(name) || txn.puts.size() == kMaxTxnOperations - 2) continue;
       const bool was_introduced = record.newcomer() && !noted.at(name).newcomer();
@@ -107,11 +112,12 @@ Async<> reopen_former_drains(Catalog& catalog) {
   while (has_more) co_await catalog.edit(plan);
 }
 
-Async<> write_off_holders(Context& context, std::vector<std::string> names, bool accepts_loss, Permit permit) {
+Async<> write_off_holders(Context& context, std::vector<std::string> names, bool is_power_cut, Permit permit) {
   co_await record_forgotten_holders(context, permit);
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     permit.require();
     record::WriteOffs write_offs = directory.write_offs;
+    bool gives_up = false;
     for (const std::string& name : names) {
       if (!directory.holders.contains(name))
         throw Fault(FaultKind::not_found, "no_such_holder", "no holder is named " + name);
@@ -122,13 +128,15 @@ Async<> write_off_holders(Context& context, std::vector<std::string> names, bool
       record::WriteOffs::WriteOff& write_off = (*write_offs.mutable_holders())[holder];
       write_off.set_generation(directory.generation);
       write_off.clear_loss_accepted();
+      gives_up = true;
     }
+    // Their blocks could be in any dataset.
+    if (gives_up && directory.is_lost && !directory.holder_list) plan_loss(txn);
     for (auto& [holder, write_off] : *write_offs.mutable_holders()) {
+      if (!is_power_cut || directory.is_lost) break;
       const Roster::Member* member = context.roster.find(holder);
-      if (accepts_loss && member && member->revoked) write_off.set_generation(directory.generation);
-      if (write_off.generation() != directory.generation) continue;
-      if (directory.is_lost) write_off.set_after_loss(true);
-      if (accepts_loss) write_off.set_loss_accepted(true);
+      if (member && member->revoked) write_off.set_generation(directory.generation);
+      if (write_off.generation() == directory.generation) write_off.set_loss_accepted(true);
     }
     txn.puts.push_back({keys::kWriteOffs, write_offs.SerializeAsString()});
   };
@@ -139,21 +147,10 @@ MissedHolders missed_holders(const Directory& directory, const RecoveryReport& r
   MissedHolders missed;
   for (const std::string& name : report.absent_holders) {
     const record::Holder& holder = directory.holders.at(name);
-    if (is_released(holder) || is_listed(directory, holder.id()) || is_written_off(directory, holder.id())) continue;
-    missed.names.insert(name);
-    missed.groups.insert(holder.group());
+    if (is_released(holder) || is_listed(directory, holder.id())) continue;
+    (is_written_off(directory, holder.id()) ? missed.written_off : missed.names).insert(name);
   }
   return missed;
-}
-
-bool needs_accepting(const Context& context, const HolderSurvey& survey, const RecoveryReport& report) {
-  const Directory& directory = context.catalog.directory();
-  if (!directory.recovering) return false;
-  record::Recovering state = *directory.recovering;
-  state.mutable_with_gaps()->Add(survey.with_gaps.begin(), survey.with_gaps.end());
-  state.mutable_refilling()->Add(survey.refilling.begin(), survey.refilling.end());
-  const auto is_missed = [&](const std::string& name) { return std::ranges::count(report.absent_holders, name) > 0; };
-  return std::ranges::any_of(verdict_on(context, state).need_accepting, is_missed);
 }
 
 std::set<int> unseen_groups(const Context& context, const HolderSurvey& survey, const RecoveryReport& report) {
@@ -165,6 +162,15 @@ std::set<int> unseen_groups(const Context& context, const HolderSurvey& survey, 
     if (is_missed || (survey.with_gaps.contains(id) && !member.newcomer)) groups.insert(member.group);
   }
   return groups;
+}
+
+RecoveryVerdict verdict_on_answers(const Context& context, const HolderSurvey& survey, const RecoveryReport& report) {
+  record::Recovering state = dated(context.catalog.directory().recovering.value_or(record::Recovering()), Clock::now());
+  for (const HolderId holder : survey.answered) {
+    if (!is_absent(context, holder, report)) state.add_put_off(holder);
+  }
+  state.mutable_with_gaps()->Add(survey.with_gaps.begin(), survey.with_gaps.end());
+  return verdict_on(context, state);
 }
 
 record::Recovering dated(record::Recovering state, Time began) {
@@ -204,6 +210,9 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
   std::vector<HolderStanding> holders;
   for (const auto& [id, member] : context.roster.members()) {
     if (member.released && by_id[id].write_off < HolderStanding::revoked) continue;
+    // Every dataset that it could have blocks of is sealed.
+    if (directory.holder_list && by_id[id].write_off != HolderStanding::kept)
+      by_id[id].write_off = HolderStanding::loss_accepted;
     // It has had nothing to lose, and has nothing to tell.
     if (member.newcomer && !directory.is_lost && by_id[id].has_gaps && by_id[id].listing == HolderStanding::listed)
       continue;
@@ -214,7 +223,7 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
     holder.presence = member.has_failed() ? std::max(holder.presence, HolderStanding::absent) : HolderStanding::up;
   }
   std::ranges::sort(holders, {}, &HolderStanding::name);
-  return judge_recovery(holders, directory.is_lost, short_groups);
+  return judge_recovery(holders, setback_of(directory), short_groups);
 }
 
 }  // namespace dlvr

@@ -2,7 +2,6 @@
 // the messages and the transactions, is modelled: each step happens at once, and no gateway remembers anything.
 // journal/generations.md says which histories are left out.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -19,11 +18,10 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr int kSteps = 40, kSeeds = 20000, kMostHolders = 10, kBlocks = 3;
+constexpr int kSteps = 40, kSeeds = 30000, kMostHolders = 10, kBlocks = 3;
 
 enum class OldRule {
   none,
-  none_and_no_excuse,  // For the known issue of holders that few older ones knew.
   deletion_covers_everything,
   deletion_covers_earlier_clock_times,
   write_off_lasts_for_ever,
@@ -31,6 +29,7 @@ enum class OldRule {
   emptied_holder_is_whole_at_once,
   newcomer_takes_uploads,
   leaver_takes_uploads,
+  recovery_reopens,
 };
 
 using Block = std::pair<DatasetId, BlockId>;
@@ -39,6 +38,7 @@ using Ids = std::set<HolderId>;
 struct Note {
   bool is_deleted = false;
   DatasetStamp stamp;
+  uint64_t epoch = 0;
 };
 
 struct ModelHolder {
@@ -80,12 +80,15 @@ class History {
     back_up();
     const std::vector mixture = draw_mixture();
     for (step_ = 2; step_ <= kSteps && broken_.empty(); ++step_) {
+      if (draw(4) > 0) list_site();
       settle();
       check_denials();
       (this->*one_of(mixture))();
     }
     settle();
     start_all();
+    settle();
+    list_site();
     settle();
     check_the_end();
     return broken_;
@@ -109,6 +112,16 @@ class History {
     for (const auto& put : txn.puts) directory_.apply({.key = put.key, .value = put.value, .revision = revision_});
     for (const auto& range : txn.deletes) directory_.apply({.key = range.key, .revision = revision_, .deleted = true});
     catalog_.listed = catalog_.with_gaps = catalog_.refilling = {};
+  }
+
+  // About no dataset, if it is null.
+  void show_sign(const DatasetEntry* dataset) {
+    directory_.datasets.clear();
+    for (const auto& [id, entry] : catalog_.datasets)
+      directory_.datasets[std::to_string(id)] = std::make_shared<DatasetEntry>(entry);
+    Txn txn;
+    dataset ? plan_sign(directory_, *dataset, txn) : plan_sign(directory_, txn);
+    if (!txn.puts.empty()) commit([&](Txn& made) { made = txn; });
   }
 
   Ids members(const std::function<bool(HolderId)>& is_wanted) const {
@@ -143,7 +156,7 @@ class History {
       if (catalog_.listed.contains(id)) standing.listing = HolderStanding::listed;
       if (!holders_[id].is_up) standing.presence = HolderStanding::absent;
       if (is_given_up(id)) {
-        const bool accepts = directory_.write_offs.holders().at(id).loss_accepted();
+        const bool accepts = directory_.holder_list || directory_.write_offs.holders().at(id).loss_accepted();
         standing.write_off = accepts ? HolderStanding::loss_accepted : HolderStanding::written_off;
       }
       if (rule_ == OldRule::emptied_holder_is_a_witness) continue;
@@ -151,7 +164,9 @@ class History {
       if (catalog_.refilling.contains(id) && rule_ != OldRule::emptied_holder_is_whole_at_once)
         short_groups.insert(group_of(id));
     }
-    return judge_recovery(standings, directory_.is_lost, short_groups);
+    Setback setback = directory_.is_lost ? Setback::loss : Setback::none;
+    if (awaits_holders(directory_)) setback = directory_.holder_list->empty() ? Setback::unlisted : Setback::unheard;
+    return judge_recovery(standings, setback, short_groups);
   }
 
   // What users and operators do, and what happens to them.
@@ -177,7 +192,9 @@ class History {
   void create() {
     if (catalog_.datasets.size() > 1 || (directory_.recovering && !verdict().knows_names)) return;
     DatasetEntry& dataset = catalog_.datasets[step_];
+    dataset.id = step_;
     dataset.created = ++revision_;
+    dataset.epoch = directory_.epoch;
     restamp(dataset);
   }
 
@@ -186,20 +203,20 @@ class History {
     auto& [id, dataset] = one_of(catalog_.datasets);
     const Block block(id, draw(kBlocks));
     if (catalog_.blocks.contains(block) || is_closed(directory_, dataset)) return;
+    if (is_sealed(directory_, dataset) && rule_ != OldRule::recovery_reopens) return;
     if (directory_.recovering && !directory_.is_lost) return;  // Left out: see the journal.
-    if (directory_.is_lost && !verdict().knows_leavers && rule_ != OldRule::leaver_takes_uploads) return;
+    if (directory_.recovering && !verdict().knows_leavers && rule_ != OldRule::leaver_takes_uploads) return;
     const std::vector<HolderId> homes = choose_homes();
     if (homes.size() < kCopies) return;
     if (!dataset.stamp.edits.contains(directory_.generation)) restamp(dataset);
     spread();
     for (const HolderId home : homes) holders_[home].copies.emplace(block, step_);
     catalog_.blocks[block] = step_;
-    require(accepts_loss_ || !confirmed_.contains(block), "a saved block was replaced");
+    require(!confirmed_.contains(block), "a saved block was replaced");
     const auto has_left = [this](HolderId home) { return drained_.contains(home); };
-    require(accepts_loss_ || !std::ranges::all_of(homes, has_left), "a block was saved on drained holders alone");
+    require(has_written_off_ || !std::ranges::all_of(homes, has_left), "a block was saved on drained holders alone");
     confirmed_[block] = step_;
     first_homes_[block] = homes;
-    uploads_.push_back(block);
     deleted_.erase(id);
   }
 
@@ -299,19 +316,33 @@ class History {
   void go_back() {
     if (backups_.empty()) return;
     catalog_ = one_of(backups_);
-    commit(draw(2) == 0 ? plan_restore : plan_check);
+    has_images_ = draw(2) == 0;
+    commit(has_images_ ? plan_check : plan_restore);
     switch_some();
+  }
+
+  void list_site() {
+    if (!awaits_holders(directory_)) return;
+    directory_.holder_list = {"given"};
+    for (size_t id = 0; id < holders_.size(); ++id) {
+      catalog_.members.insert(id);
+      if (drained_.contains(id)) catalog_.leavers.insert(id);  // It is kept out.
+    }
   }
 
   void cut_power() { commit(plan_check); }
 
+  // The operator never says `--power-cut` of old images.
   void write_off() {
-    const bool accepts = may_accept_loss_ && draw(2) == 0;
-    accepts_loss_ |= accepts;
-    for (const HolderId id : members([this](HolderId member) { return !holders_[member].is_up; })) {
+    const Ids down = members([this](HolderId member) { return !holders_[member].is_up; });
+    if (down.empty() || (groups_of(down) >= kCopies && !may_write_off_three_groups_)) return;
+    const bool insists = may_write_off_three_groups_ && draw(2) == 0;
+    if (!directory_.holder_list && (directory_.is_lost || (insists && has_images_))) commit(plan_loss);
+    has_written_off_ |= directory_.holder_list.has_value();
+    for (const HolderId id : down) {
       record::WriteOffs::WriteOff& write_off = (*directory_.write_offs.mutable_holders())[id];
       write_off.set_generation(directory_.generation);
-      write_off.set_loss_accepted(accepts);
+      write_off.set_loss_accepted(insists);
     }
   }
 
@@ -322,21 +353,45 @@ class History {
       if (holders_[id].is_up && catalog_.members.insert(id).second && step_ > 1) catalog_.newcomers.insert(id);
     }
     for (const HolderId id : up()) catalog_.leavers.insert(holders_[id].leavers.begin(), holders_[id].leavers.end());
-    if (recover_holders() && !directory_.is_lost) commit(plan_loss);
-    const bool had_more = recover_tokens() + recover_datasets() + recover_blocks() > 0;
-    if (had_more) commit(plan_loss);
+    if (recover_holders()) show_sign(nullptr);
+    if (recover_tokens() > 0) commit(plan_loss);
+    for (const HolderId id : up())
+      holders_[id].lost_tokens.insert(catalog_.lost_tokens.begin(), catalog_.lost_tokens.end());
+    if (!hears_enough_for_names()) return;
+    recover_datasets();
+    recover_blocks();
     for (const HolderId id : up()) {
       directory_.write_offs.mutable_holders()->erase(id);
       catalog_.listed.insert(id);
       if (holders_[id].has_gaps) catalog_.with_gaps.insert(id);
       if (holders_[id].is_refilling) catalog_.refilling.insert(id);
     }
-    if (directory_.recovering && verdict().is_over)
-      commit([](Txn& txn) { txn.deletes = {{keys::kRecovering}, {keys::kLost}}; });
+    if (directory_.recovering && verdict().is_over) {
+      for (auto& [id, write_off] : *directory_.write_offs.mutable_holders()) {
+        if (!directory_.holder_list) break;
+        write_off.set_after_loss(true);
+        write_off.set_loss_accepted(true);
+      }
+      commit([](Txn& txn) {
+        txn.deletes = {{keys::kRecovering}, {keys::kLost}, {keys::kNamesInDoubt}, {keys::kHolderList}};
+      });
+    }
     spread();
-    // An accepted loss that took nothing excuses no later one.
-    if (!directory_.recovering && directory_.write_offs.holders().empty() && has_all_blocks() && !has_rivals())
-      accepts_loss_ = false;
+    // A write-off that took nothing excuses nothing later.
+    if (!directory_.recovering && directory_.write_offs.holders().empty() && has_all_blocks()) has_written_off_ = false;
+  }
+
+  // Unless the recovery awaits the operator's list, or holders on it.
+  bool hears_enough_for_names() {
+    const auto has_notes = [this](HolderId id) { return !holders_[id].notes.empty(); };
+    if (catalog_.datasets.empty() && std::ranges::any_of(up(), has_notes) && directory_.epoch == 0 &&
+        directory_.deleted.empty())
+      commit(plan_loss);
+    if (!awaits_holders(directory_)) return true;
+    const Ids listed = std::exchange(catalog_.listed, up());
+    directory_.has_names_in_doubt = !verdict().knows_deletions;
+    catalog_.listed = listed;
+    return !directory_.has_names_in_doubt;
   }
 
   bool recover_holders() {
@@ -360,32 +415,33 @@ class History {
     return catalog_.tokens.contains(token) && catalog_.tokens.at(token) > directory_.tokens_void_revision;
   }
 
-  int recover_datasets() {
+  void recover_datasets() {
     std::map<DatasetId, std::vector<DeletionWitness>> witnesses;
     std::map<DatasetId, DatasetStamp> stamps;
+    std::map<DatasetId, uint64_t> epochs;
     for (const HolderId holder : up()) {
       for (const auto& [id, note] : holders_[holder].notes) {
         if (note.is_deleted) witnesses[id].push_back({group_of(holder), note.stamp, true});
+        if (!note.is_deleted) epochs[id] = note.epoch;
         stamps[id].merge(note.is_deleted ? DatasetStamp() : note.stamp);
       }
     }
-    int found = 0;
     for (auto& [id, stamp] : stamps) {
       if (directory_.deleted.contains(id) && directory_.deleted.at(id).covers(stamp)) continue;
       if (catalog_.datasets.contains(id)) stamp.merge(catalog_.datasets.at(id).stamp);
       if (judge_deletion(witnesses[id], stamp) == DeletionVerdict::holds) {
+        show_sign(nullptr);
         record_deletion(id, proven_stamp(witnesses[id], stamp));
-        ++found;
       } else if (!catalog_.datasets.contains(id) || catalog_.datasets.at(id).stamp != stamp) {
+        const DatasetEntry found{.id = id, .stamp = stamp, .epoch = epochs[id]};
+        show_sign(&found);
         directory_.deleted.erase(id);
-        catalog_.datasets[id].stamp = stamp;
-        ++found;
+        catalog_.datasets[id] = found;
       }
     }
-    return found;
   }
 
-  int recover_blocks() {
+  void recover_blocks() {
     std::map<DatasetId, std::vector<FoundCopy>> copies;
     for (const HolderId id : up()) {
       for (const auto& [block, content] : holders_[id].copies) {
@@ -393,15 +449,12 @@ class History {
           copies[block.first].push_back({block.second, content, id, true});
       }
     }
-    int found = 0;
     for (const auto& [id, of_dataset] : copies) {
+      show_sign(&catalog_.datasets.at(id));
       const BlockTable unsaved({id, 0}, {.shape = {16 * kBlocks, 16, 16}, .block = 16}, 1);
-      for (const FoundBlock& block : choose_blocks(unsaved, of_dataset, {}).clear) {
+      for (const FoundBlock& block : choose_blocks(unsaved, of_dataset, {}).clear)
         catalog_.blocks[{id, block.block}] = block.fingerprint;
-        ++found;
-      }
     }
-    return found;
   }
 
   void spread() {
@@ -425,15 +478,14 @@ class History {
     const auto is_forgotten = [this](HolderId id) {
       return barely_known_.contains(id) && !catalog_.members.contains(id);
     };
-    return rule_ != OldRule::none_and_no_excuse && std::ranges::any_of(first_homes_.at(block), is_forgotten);
+    return has_images_ && std::ranges::any_of(first_homes_.at(block), is_forgotten);
   }
 
   void tell(HolderId id) {
     ModelHolder& holder = holders_[id];
     holder.known.insert(catalog_.members.begin(), catalog_.members.end());
     holder.leavers.insert(catalog_.leavers.begin(), catalog_.leavers.end());
-    holder.lost_tokens.insert(catalog_.lost_tokens.begin(), catalog_.lost_tokens.end());
-    for (const auto& [dataset, entry] : catalog_.datasets) holder.notes[dataset] = {false, entry.stamp};
+    for (const auto& [dataset, entry] : catalog_.datasets) holder.notes[dataset] = {false, entry.stamp, entry.epoch};
     for (const auto& [dataset, stamp] : directory_.deleted) {
       Note& note = holder.notes[dataset];
       if (note.is_deleted ? !note.stamp.covers(stamp) : stamp.covers(note.stamp)) note = {true, stamp};
@@ -455,27 +507,24 @@ class History {
     });
   }
 
-  // Whether some block was saved twice.
-  bool has_rivals() const { return uploads_.size() > std::set(uploads_.begin(), uploads_.end()).size(); }
-
   void check_denials() {
     for (const auto& [block, content] : confirmed_) {
       const bool is_denied = !directory_.recovering && !catalog_.blocks.contains(block);
-      require(accepts_loss_ || !is_denied || is_overlooked(block), "a saved block was denied");
+      require(has_written_off_ || !is_denied || is_overlooked(block), "a saved block was denied");
     }
   }
 
   void check_the_end() {
     require(!directory_.recovering, "the recovery did not end with every holder up");
-    require(accepts_loss_ || has_all_blocks(), "a saved block did not come back");
+    require(has_all_blocks(), "a saved block did not come back");
     for (const DatasetId id : deleted_)
-      require(may_accept_loss_ || !catalog_.datasets.contains(id), "a deletion was undone");
+      require(may_write_off_three_groups_ || !catalog_.datasets.contains(id), "a deletion was undone");
     for (const int token : revoked_tokens_) require(!is_in_force(token), "a revoked token works");
   }
 
   std::mt19937_64 random_;
   const OldRule rule_;
-  const bool may_accept_loss_ = draw(2) == 0;
+  const bool may_write_off_three_groups_ = draw(2) == 0;
   uint64_t step_ = 0;
   Revision revision_ = 0;
   std::vector<ModelHolder> holders_;
@@ -486,13 +535,13 @@ class History {
   // What users and the operator were told.
   std::map<Block, Fingerprint> confirmed_;
   std::map<Block, std::vector<HolderId>> first_homes_;
-  std::vector<Block> uploads_;
   std::map<DatasetId, uint64_t> deleted_at_;  // The last step that asked for it.
   std::set<DatasetId> deleted_;
   std::set<int> revoked_tokens_;
   Ids drained_;
-  Ids barely_known_;  // They were admitted while older holders of under three groups were up.
-  bool accepts_loss_ = false;
+  Ids barely_known_;         // They were admitted while older holders of under three groups were up.
+  bool has_images_ = false;  // The catalog last went back without knowing it.
+  bool has_written_off_ = false;
   std::string broken_;
 };
 
@@ -504,15 +553,7 @@ std::string first_broken_promise(OldRule rule, int seeds = kSeeds) {
   return "";
 }
 
-TEST(RecoveryModel, BreaksNoPromise) { EXPECT_EQ(first_broken_promise(OldRule::none, kSeeds / 4), ""); }
-
-TEST(RecoveryModel, KnownIssueABlockOnHoldersThatFewKnewIsDenied) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_broken_promise(OldRule::none_and_no_excuse), ""), "a saved block was denied");
-}
-
-TEST(RecoveryModel, KnownIssueATokenWhoseOnlyNoteIsWipedWorksAgain) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(History(77259, OldRule::none).run(), ""), "a revoked token works");
-}
+TEST(RecoveryModel, BreaksNoPromise) { EXPECT_EQ(first_broken_promise(OldRule::none, kSeeds / 6), ""); }
 
 TEST(RecoveryModel, FindsTheBugsOfOldRulesForDeletions) {
   for (const OldRule rule : {OldRule::deletion_covers_everything, OldRule::deletion_covers_earlier_clock_times})
@@ -523,6 +564,10 @@ TEST(RecoveryModel, FindsTheBugsOfOldRulesForEndingARecovery) {
   for (const OldRule rule : {OldRule::write_off_lasts_for_ever, OldRule::emptied_holder_is_a_witness,
                              OldRule::emptied_holder_is_whole_at_once, OldRule::newcomer_takes_uploads})
     EXPECT_THAT(first_broken_promise(rule), HasSubstr("a saved block was")) << static_cast<int>(rule);
+}
+
+TEST(RecoveryModel, FindsBlocksThatAreReplacedIfARecoveryReopens) {
+  EXPECT_THAT(first_broken_promise(OldRule::recovery_reopens), HasSubstr("a saved block was replaced"));
 }
 
 TEST(RecoveryModel, FindsUploadsToDrainedHolders) {

@@ -38,13 +38,19 @@ class TimestepRecovery {
     const std::vector<HolderId>& holders = survey_.datasets.at(key_.dataset).timesteps.at(key_.timestep);
     std::vector<FoundCopy> copies = co_await list(holders);
     const BlockTable before = co_await context_.block_table(dataset_, key_.timestep);
-    const auto choose = [&] { return choose_blocks(before, std::move(copies), survey_.superseded, survey_.refused); };
+    const auto choose = [&] {
+      return choose_blocks(before, std::move(copies), survey_.superseded, survey_.refused, survey_.preferred);
+    };
     FoundBlocks found = co_await run_on(context_.workers, choose);
-    warn(found.disputed, "were uploaded with different contents, and nothing tells which was saved");
-    if (!found.disputed.empty() && !is_asked) survey_.put_off.insert(holders.begin(), holders.end());
+    co_await mark_if_forgotten(found.rivals);
+    note_rivals(found);
+    const bool may_lack_blocks =
+        context_.catalog.directory().is_lost || is_sealed(context_.catalog.directory(), *dataset_);
+    if (!found.disputed.empty() && !is_asked && !is_sealed(context_.catalog.directory(), *dataset_))
+      survey_.put_off.insert(holders.begin(), holders.end());
     const auto is_cut_short = [standings = home_standings(), unseen = unseen_groups(context_, survey_, report_)](
                                   const FoundBlock& block) { return !may_have_been_saved(block, standings, unseen); };
-    if (!context_.catalog.directory().is_lost) std::erase_if(found.clear, is_cut_short);
+    if (!may_lack_blocks) std::erase_if(found.clear, is_cut_short);
     put_off_unproven(found.clear);
 
     co_await examine(found.clear);
@@ -98,37 +104,54 @@ class TimestepRecovery {
     return standings;
   }
 
-  // Without a receipt it may be what a refused upload has left, while the saved content is on an absent holder.
-  // With one it may have been given up after an earlier loss, and replaced by a block whose holders are all absent.
+  void note_rivals(const FoundBlocks& found) {
+    std::set<std::string> sides;
+    for (const FoundBlock& content : found.rivals) {
+      if (content.has_receipt) survey_.rivals.insert(content.holders.begin(), content.holders.end());
+      if (content.block == found.rivals.front().block) sides.insert(names_of(context_.roster, content.holders));
+    }
+    warn(found.disputed, sides.empty() ? "have only what failed uploads have left"
+                                       : fmt::format("have rival contents, as on {}. All are kept, and none is served "
+                                                     "until you choose: `dlvr recover --prefer HOLDER`",
+                                                     fmt::join(sides, " and on ")));
+  }
+
+  // Without a receipt it may be what a refused upload has left, while the saved content is on absent holders.
   void put_off_unproven(std::vector<FoundBlock>& blocks) {
     const Directory& directory = context_.catalog.directory();
     const MissedHolders missed = missed_holders(directory, report_);
-    const size_t unseen = std::max(missed.groups.size(), unseen_groups(context_, survey_, report_).size());
-    const bool may_be_overruled = !missed.names.empty() && (directory.is_lost || unseen >= kCopies);
-    if (!may_be_overruled && !needs_accepting(context_, survey_, report_)) return;
+    std::set<std::string> absent = missed.names;
+    absent.insert(missed.written_off.begin(), missed.written_off.end());
+    std::set<int> groups = unseen_groups(context_, survey_, report_);
+    for (const std::string& name : absent) {
+      const record::Holder& holder = directory.holders.at(name);  // One that only the operator knows may be in any.
+      groups.insert(holder.group().empty() ? -1 - static_cast<int>(holder.id())
+                                           : context_.roster.find(holder.id())->group);
+    }
+    if (absent.empty() || (groups.size() < kCopies && (!directory.is_lost || missed.names.empty()))) return;
     const size_t count = std::erase_if(blocks, [&](const FoundBlock& block) {
-      const bool is_proven = block.has_receipt && !(directory.is_lost && missed.groups.size() >= kCopies);
-      if (!is_proven) survey_.put_off.insert(block.holders.begin(), block.holders.end());
-      return !is_proven;
+      if (block.has_receipt || std::ranges::count(block.holders, survey_.preferred) > 0) return false;
+      if (!missed.names.empty()) survey_.put_off.insert(block.holders.begin(), block.holders.end());
+      return true;
     });
     if (count == 0) return;
     report_.blocks_put_off += count;
-    if (missed.names.empty()) return;  // The verdict's remark says what to do.
     report_.warnings.push_back(
         fmt::format("{}: nothing proves that {} blocks were saved, so they come back only when these are started or "
-                    "written off: {}",
-                    title(), count, fmt::join(missed.names, ", ")));
+                    "revoked: {}",
+                    title(), count, fmt::join(absent, ", ")));
   }
 
   // A receipt for a block that is on no record proves a loss. Recording the block would take that sign away.
   Async<> mark_if_forgotten(std::span<const FoundBlock> blocks) {
     const std::function mark = [&](const Directory& directory, Txn& txn) {
-      if (!directory.find(key_.dataset) || directory.is_lost) return;
+      if (!directory.find(key_.dataset)) return;
       const BlockTable now = context_.catalog.replica().block_table(*dataset_, key_.timestep);
       const auto shows_loss = [&](const FoundBlock& block) {
         return block.has_receipt && !is_saved(now.replicas()[block.block]);
       };
-      if (context_.catalog.replica().is_loaded(key_) && std::ranges::any_of(blocks, shows_loss)) plan_loss(txn);
+      if (context_.catalog.replica().is_loaded(key_) && std::ranges::any_of(blocks, shows_loss))
+        plan_sign(directory, *dataset_, txn);
     };
     if (std::ranges::none_of(blocks, &FoundBlock::has_receipt)) co_return;
     co_await context_.catalog.edit(mark);
@@ -139,9 +162,9 @@ class TimestepRecovery {
 
   std::string title() const { return fmt::format("{}, timestep {}", dataset_->description.name, key_.timestep); }
 
-  void warn(std::span<const BlockId> blocks, const char* trouble) {
+  void warn(std::span<const BlockId> blocks, std::string_view trouble) {
     if (blocks.empty() || is_deleted()) return;
-    report_.warnings.push_back(fmt::format("{}: {} blocks ({}{}) {}. Upload them again", title(), blocks.size(),
+    report_.warnings.push_back(fmt::format("{}: {} blocks ({}{}) {}", title(), blocks.size(),
                                            fmt::join(blocks.first(std::min(blocks.size(), kBlocksNamed)), ", "),
                                            blocks.size() > kBlocksNamed ? ", ..." : "", trouble));
   }

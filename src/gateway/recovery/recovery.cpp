@@ -6,11 +6,13 @@
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/base/secret.h"
+#include "gateway/recovery/descriptions.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
 #include "gateway/recovery/recover_deletions.h"
 #include "gateway/recovery/replaced_holders.h"
+#include "gateway/recovery/site_list.h"
 
 namespace dlvr {
 namespace {
@@ -37,8 +39,21 @@ void carry_over(record::WriteOffs& write_offs, const Context& context) {
   for (const auto& [id, member] : context.roster.members()) {
     if (member.revoked) write_offs.mutable_holders()->erase(id);
   }
-  for (auto& [id, write_off] : *write_offs.mutable_holders())
-    write_off.set_generation(context.catalog.directory().generation);
+  const Directory& directory = context.catalog.directory();
+  for (auto& [id, write_off] : *write_offs.mutable_holders()) {
+    write_off.set_generation(directory.generation);
+    if (!directory.holder_list) continue;
+    write_off.set_after_loss(true);
+    write_off.set_loss_accepted(true);
+  }
+}
+
+// Before anything is recorded, since that would take the sign away.
+Async<> note_if_emptied(Catalog& catalog, const HolderSurvey& survey) {
+  const std::function plan = [](const Directory& directory, Txn& txn) {
+    if (was_never_used(directory)) plan_loss(txn);
+  };
+  if (!survey.datasets.empty() && was_never_used(catalog.directory())) co_await catalog.edit(plan);
 }
 
 // Asks the holders whether the record of this dataset lacks an edit. False if one that is awaited does not answer.
@@ -78,8 +93,11 @@ Recovery::Recovery(Context& context, Revocations& revocations)
   spawn(context.node.loop(), keep_noting_replaced_holders(context));
 }
 
-void Recovery::start(Permit permit) {
+void Recovery::start(Permit permit, RecoveryChoices choices) {
+  if (!choices.preferred.empty() && !context_.catalog.directory().holders.contains(choices.preferred))
+    throw Fault(FaultKind::not_found, "no_such_holder", "no holder is named " + choices.preferred);
   if (asked_) return;
+  choices_ = std::move(choices);
   asked_ = std::move(permit);
   progress_.id = fmt::format("{:016x}", random_id());
   progress_.state = "running";
@@ -92,8 +110,13 @@ RecoveryVerdict Recovery::verdict() const {
 }
 
 std::string Recovery::remark() const {
-  return verdict().remark() + (trouble_.empty() ? "" : " (the last try failed: " + trouble_ + ")");
+  const std::string adoption = adoption_remark(context_);
+  return verdict().remark() + (adoption.empty() ? "" : "; " + adoption) +
+         (trouble_.empty() ? "" : " (the last try failed: " + trouble_ + ")");
 }
+
+// Context::directs() is false while a recovery awaits the holders.
+bool Recovery::is_director() const { return context_.catalog.directory().director == context_.node.config().name; }
 
 Async<> Recovery::add_to(ClusterStatus& status) const {
   co_await context_.notes.await_filled_in(filled_in_by_);
@@ -150,17 +173,15 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
   if (is_closed(directory, *dataset)) co_await await_listing(deadline);
   if (is_closed(directory, *dataset) && (directory.is_lost || !is_repeat))
     throw still_recovering("datasets from before that take no uploads", remark());
-  if ((directory.is_lost || context_.recollection.is_blank) && !verdict().knows_leavers) {
+  if (!verdict().knows_leavers) {
     co_await await_listing(deadline);
     if (!verdict().knows_leavers) {
-      throw still_recovering("the holders that are up may have been drained",
-                             "holders of three groups have yet to be heard. Start those of one, or write them off with "
-                             "`dlvr recover --write-off NAMES --accept-loss`");
+      throw still_recovering("the holders that are up may have been drained", remark());
     }
   }
   const std::function plan = [&](const Directory& now, Txn& txn) {
     const DatasetPtr latest = now.find(dataset->id);
-    if (!latest || latest->stamp.edits.contains(now.generation)) return;
+    if (!latest || latest->stamp.edits.contains(now.generation) || is_sealed(now, *latest)) return;
     if (now.is_lost && is_closed(now, *latest)) throw closed_meanwhile();
     DatasetEntry stamped = *latest;
     stamp(stamped, now);
@@ -200,8 +221,8 @@ Async<> Recovery::run() {
   std::pair<Revision, RecoveryVerdict> tried;  // Another pass would get no further, unless a holder failed to answer.
   for (Time retry_at;; co_await sleep_for(kTurn)) {
     const Directory& directory = context_.catalog.directory();
-    const bool is_ours = directory.recovering && context_.has_reminded_catalog &&
-                         (directory.is_lost ? context_.directs() : context_.catalog.is_up());
+    const bool is_ours = directory.recovering && context_.has_reminded_catalog && context_.catalog.is_up() &&
+                         (!directory.is_lost || is_director());
     if (!asked_ && !is_ours) continue;
     const std::pair now(directory.recovering_revision, verdict());
     const bool has_failed = !trouble_.empty() || !now.second.to_list.empty() || !now.second.cannot_read.empty();
@@ -233,6 +254,12 @@ Async<> Recovery::make_passes(std::optional<Permit> asked) {
   report_.failure = trouble_;
   report_.state = trouble_.empty() ? "done" : "failed";
   report_.awaited_holders = verdict().awaited;
+  report_.awaits_list = verdict().setback == Setback::unlisted;
+  for (const auto& [name, dataset] : context_.catalog.directory().datasets) {
+    if (is_sealed(context_.catalog.directory(), *dataset)) report_.sealed.push_back(name);
+  }
+  warn_of_holders_kept_out(context_.catalog.directory(), report_);
+  if (const std::string adoption = adoption_remark(context_); !adoption.empty()) report_.warnings.push_back(adoption);
   if (context_.catalog.directory().recovering) report_.recovering_remark = verdict().remark();
 }
 
@@ -244,16 +271,24 @@ Async<bool> Recovery::make_pass(const std::optional<Permit>& asked) {
   passes_.add(1);
   co_await context_.catalog.catch_up();
   const Revision began_in = directory.recovering_revision;
+  const RecoveryChoices choices = asked ? choices_ : RecoveryChoices();
   co_await record_forgotten_holders(context_, permit);
+  co_await follow_site_list(context_.catalog, permit);
   HolderSurvey survey = co_await survey_holders(context_, progress_);
   co_await context_.catalog.catch_up();
+  if (const auto preferred = directory.holders.find(choices.preferred); preferred != directory.holders.end())
+    survey.preferred = preferred->second.id();
+  co_await adopt_if_shared(context_.catalog, survey);
+  co_await note_if_emptied(context_.catalog, survey);
   co_await note_forgotten_deletions(context_.catalog, survey);
   if (are_holders_joining() && (directory.is_lost || has_newer_datasets(directory, survey))) {
     co_await sleep_for(holders_changed_ + kJoinsEndAfter - Clock::now());
     co_return false;
   }
+  if (awaits_holders(directory) && !verdict_on_answers(context_, survey, progress_).knows_deletions) co_return true;
   co_await recover_datasets(context_, revocations_, permit, survey, progress_);
-  if (!asked && directory.is_lost && !context_.directs()) co_return true;
+  if (!asked && directory.is_lost && !is_director()) co_return true;
+  co_await describe_or_warn(context_, permit, survey, choices.description, progress_);
   const std::optional<std::set<std::string>> all_names;
   if (asked) co_await give_names_back(context_, revocations_, permit, all_names, progress_);
   const uint64_t blocks_before = progress_.blocks;
@@ -274,12 +309,13 @@ Async<bool> Recovery::record_pass(const HolderSurvey& survey, Revision began_in)
     for (const HolderId holder : survey.answered) {
       if (is_absent(context_, holder, progress_)) continue;
       const bool is_put_off = survey.put_off.contains(holder), is_unreadable = survey.unreadable.contains(holder);
-      set_member(*state.mutable_put_off(), holder, is_put_off && directory.is_lost);
+      const bool is_unsettled = survey.rivals.contains(holder) || (is_put_off && directory.is_lost);
+      set_member(*state.mutable_put_off(), holder, is_unsettled);
       set_member(*state.mutable_refilling(), holder, survey.refilling.contains(holder));
       set_member(*state.mutable_unreadable(), holder, is_unreadable);
       set_member(*state.mutable_with_gaps(), holder,
                  survey.with_gaps.contains(holder) || (is_put_off && !directory.is_lost));
-      if (is_unreadable || (is_put_off && directory.is_lost)) continue;
+      if (is_unreadable || is_unsettled || is_kept_out(directory, holder)) continue;
       set_member(*state.mutable_listed(), holder, true);
       write_offs.mutable_holders()->erase(holder);
     }
@@ -288,7 +324,7 @@ Async<bool> Recovery::record_pass(const HolderSurvey& survey, Revision began_in)
     if (!google::protobuf::util::MessageDifferencer::Equals(write_offs, directory.write_offs))
       txn.puts.push_back({keys::kWriteOffs, write_offs.SerializeAsString()});
     if (is_over) {
-      txn.deletes = {{keys::kRecovering}, {keys::kLost}, {keys::kNamesInDoubt}};
+      txn.deletes = {{keys::kRecovering}, {keys::kLost}, {keys::kNamesInDoubt}, {keys::kHolderList}};
     } else if (state.SerializeAsString() != directory.recovering->SerializeAsString()) {
       txn.puts.push_back({keys::kRecovering, state.SerializeAsString()});
     }

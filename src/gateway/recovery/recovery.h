@@ -18,8 +18,8 @@ class Recovery {
  public:
   Recovery(Context& context, Revocations& revocations);
 
-  // Asks for a pass on the operator's behalf. That also gives up disputed blocks, and gives names back.
-  void start(Permit permit);
+  // Asks for a pass on the operator's behalf. That also gives names back. While one runs, this changes nothing.
+  void start(Permit permit, RecoveryChoices choices);
   const RecoveryReport& report() const { return asked_ ? progress_ : report_; }
   // Neither this nor a report tells of the end before emptied holders have their notes, unless they are slow.
   Async<> add_to(ClusterStatus& status) const;
@@ -44,6 +44,7 @@ class Recovery {
  private:
   RecoveryVerdict verdict() const;
   std::string remark() const;
+  bool is_director() const;
   bool are_holders_joining() const;
   bool is_listing() const;
   Async<> await_listing(Time deadline);
@@ -59,6 +60,7 @@ class Recovery {
   RecoveryReport report_;    // Of the last pass that was asked for, with all that came before it.
   RecoveryReport progress_;  // Since then.
   std::optional<Permit> asked_;
+  RecoveryChoices choices_;      // For the pass that was asked for.
   std::string trouble_;          // Why the last pass failed.
   std::optional<Time> noticed_;  // When this gateway first saw the state.
   Time filled_in_by_;            // A while after it saw the state end.

@@ -1,5 +1,7 @@
 #include "gateway/recovery/survey.h"
 
+#include <fmt/ranges.h>
+
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
@@ -8,7 +10,7 @@
 namespace dlvr {
 namespace {
 
-constexpr size_t kHoldersAtOnce = 64;
+constexpr size_t kHoldersAtOnce = 64, kHoldersNamed = 6;
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
 }  // namespace
@@ -17,12 +19,6 @@ DatasetStamp HolderSurvey::OfDataset::merged_stamp() const {
   DatasetStamp merged;
   for (const auto& [version, holders] : described) merged.merge(version.growth.stamp);
   return merged;
-}
-
-bool HolderSurvey::OfDataset::is_truly_described(uint32_t timestep_count) const {
-  return std::ranges::any_of(described, [&](const auto& note) {
-    return !note.first.is_guessed && note.first.growth.timesteps >= timestep_count;
-  });
 }
 
 Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
@@ -39,10 +35,10 @@ Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   for (const BlockKey& key : from_wire(marked.message.withdrawn())) survey.withdrawn.emplace(holder, key);
   const NotedDatasets notes = NotedDatasets::of(noted.message);
   for (const auto& [dataset, stamp] : notes.deleted) survey.datasets[dataset].deleted[holder] = stamp;
-  for (const auto& [dataset, note] : notes.described)
-    survey.datasets[dataset]
-        .described[{note.growth, note.times_digest, is_guessed(dataset, note.name_checksum)}]
-        .push_back(holder);
+  for (const auto& [dataset, note] : notes.described) {
+    if (!is_guessed(dataset, note.name_checksum))
+      survey.datasets[dataset].described[{note.growth, note.times_digest}].push_back(holder);
+  }
   if (notes.has_gaps || !notes.unreadable.empty()) survey.with_gaps.insert(holder);
   if (notes.is_refilling) survey.refilling.insert(holder);
   for (const DatasetId dataset : notes.unreadable) survey.unreadable_notes.emplace(holder, dataset);
@@ -115,6 +111,13 @@ std::vector<TimestepKey> open_timesteps(const Replica& replica, const HolderSurv
     }
   }
   return open;
+}
+
+std::string names_of(const Roster& roster, std::span<const HolderId> holders) {
+  std::set<std::string> names;
+  for (const HolderId holder : holders.first(std::min(holders.size(), kHoldersNamed)))
+    names.insert(roster.find(holder)->link->name);
+  return fmt::format("{}{}", fmt::join(names, ", "), holders.size() > kHoldersNamed ? ", ..." : "");
 }
 
 bool is_absent(const Context& context, HolderId holder, const RecoveryReport& report) {

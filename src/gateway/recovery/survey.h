@@ -15,29 +15,28 @@ struct HolderSurvey {
   struct Version {
     Growth growth;
     uint64_t times_digest = 0;
-    bool is_guessed = false;
     // Any order will do.
-    auto key() const { return std::tie(growth.timesteps, growth.stamp.edits, growth.fills, times_digest, is_guessed); }
+    auto key() const { return std::tie(growth.timesteps, growth.stamp.edits, growth.fills, times_digest); }
     bool operator<(const Version& other) const { return key() < other.key(); }
   };
 
   struct OfDataset {
     DatasetStamp merged_stamp() const;  // Of all descriptions.
-    // Whether one that is no guess has at least so many timesteps.
-    bool is_truly_described(uint32_t timestep_count) const;
 
     std::map<Version, std::vector<HolderId>> described;   // The holders whose notes say so.
     std::map<HolderId, DatasetStamp> deleted;             // With the stamp that each one's note covers.
     std::map<uint32_t, std::vector<HolderId>> timesteps;  // The holders that have blocks of each.
   };
 
-  uint64_t generation = 0;  // In which it began.
+  uint64_t generation = 0;         // In which it began.
+  HolderId preferred = kNoHolder;  // See RecoveryChoices.
   std::map<DatasetId, OfDataset> datasets;
   std::set<BlockKey> superseded, refused;
   std::set<std::pair<HolderId, BlockKey>> withdrawn;  // Other holders' copies of that content may have been saved.
   std::set<std::pair<HolderId, DatasetId>> unreadable_notes;
   std::vector<HolderId> answered;
   std::set<HolderId> put_off;  // Those of them that have something which cannot be settled yet.
+  std::set<HolderId> rivals;   // Those whose receipts contradict others', until the admin chooses.
   std::set<HolderId> unreadable, with_gaps, refilling;  // See HolderStanding.
 };
 
@@ -57,6 +56,9 @@ Async<std::set<BlockKey>> read_receipts(Roster& roster, HolderId holder, Timeste
 bool has_newer_datasets(const Directory& directory, const HolderSurvey& survey);
 // The timesteps on record that are not whole, and that holders have blocks of.
 std::vector<TimestepKey> open_timesteps(const Replica& replica, const HolderSurvey& survey);
+
+// For a person.
+std::string names_of(const Roster& roster, std::span<const HolderId> holders);
 
 bool is_absent(const Context& context, HolderId holder, const RecoveryReport& report);
 void note_absent(const Context& context, HolderId holder, RecoveryReport& report);

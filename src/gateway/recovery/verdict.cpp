@@ -46,9 +46,9 @@ bool could_have_all_copies(std::span<const HolderStanding> holders, bool (*is_on
 
 }  // namespace
 
-RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_lost,
+RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, Setback setback,
                                const std::set<int>& short_groups) {
-  RecoveryVerdict verdict;
+  RecoveryVerdict verdict{setback};
   const bool risks_blocks = could_have_all_copies(holders, may_have_lost_copies, short_groups);
   bool has_doubt = false;
   for (const HolderStanding& holder : holders) {
@@ -57,7 +57,7 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
     if (risks_blocks && is_given_up(holder) && holder.write_off != loss_accepted)
       verdict.need_accepting.push_back(holder.name);
     if (holder.listing == unreadable && is_needed(holder)) verdict.cannot_read.push_back(holder.name);
-    has_doubt |= (holder.listing == doubted || holder.listing == unreadable) && is_needed(holder);
+    has_doubt |= holder.listing != unlisted && is_needed(holder);
   }
   const auto answered = std::ranges::count_if(holders, std::not_fn(shows_too_little));
   const auto against = std::ranges::count_if(holders, counts_against_majority);
@@ -66,7 +66,7 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
   const bool shows_no_loss = (answered > 0 && !could_have_all_copies(holders, shows_too_little, short_groups)) ||
                              (has_majority && !could_have_all_copies(holders, may_hide_a_loss, short_groups));
   const bool has_all = !holders.empty() && std::ranges::none_of(holders, is_needed) && verdict.need_accepting.empty();
-  verdict.is_over = has_all || (!is_lost && !has_doubt && shows_no_loss);
+  verdict.is_over = has_all || (setback == Setback::none && !has_doubt && shows_no_loss);
   const bool has_heard_enough = has_majority || (!holders.empty() && std::ranges::none_of(holders, may_yet_tell));
   // Every holder that is up is told of a new dataset. A deletion needs only most of them, in whatever groups.
   verdict.knows_names = has_heard_enough || would_show_any_block;
@@ -78,10 +78,19 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
   std::ranges::remove_copy_if(holders, std::back_inserter(steady), &HolderStanding::is_part_time);
   verdict.knows_deletions =
       awaits_nobody || (has_heard_half(holders) && (steady.empty() ? verdict.knows_leavers : has_heard_half(steady)));
+  if (setback < Setback::unheard) return verdict;
+  const bool has_heard_all = setback == Setback::unheard && std::ranges::none_of(holders, is_unheard);
+  verdict.knows_names = verdict.knows_deletions = has_heard_all;
+  verdict.is_over &= has_heard_all;
+  if (!has_heard_all && (setback == Setback::unlisted || !verdict.awaited.empty())) verdict.to_list.clear();
   return verdict;
 }
 
 std::string RecoveryVerdict::remark() const {
+  if (setback == Setback::unlisted) {
+    return "it was lost, and needs the list of the site's holders: run `dlvr recover --hosts hosts.txt`, or "
+           "`dlvr recover --dir FOLDER` for a cluster on one machine";
+  }
   if (!awaited.empty() && !is_over) {
     return fmt::format(
         "{}waiting for holders that are down. Start them, or go on without their copies: `dlvr recover --write-off {}`",
@@ -97,10 +106,11 @@ std::string RecoveryVerdict::remark() const {
   if (!need_accepting.empty()) {
     return fmt::format(
         "the holders that are written off or revoked ({}) may have the last copies of some blocks. Start them if you "
-        "can, or run `dlvr recover --accept-loss`",
-        fmt::join(need_accepting, ", "));
+        "can. Otherwise run {}`dlvr recover --went-back`, which seals every dataset",
+        fmt::join(need_accepting, ", "),
+        setback == Setback::none ? "`dlvr recover --power-cut` if no old image of the catalog was used, or else " : "");
   }
-  return knows_names ? "holders have different contents for some blocks. Run `dlvr recover`, which names them"
+  return knows_names ? "holders have rival contents or times for some blocks. Run `dlvr recover`, which names them"
                      : "waiting for a holder to join";
 }
 

@@ -1,7 +1,7 @@
 // Decides when the state `recovering` ends. No I/O, and no clock. See journal/recovering.md.
 //
-// A saved block leaves its receipt on three holders in three groups. After a known loss two of them may have been wiped
-// too, so every holder must be listed or written off. After a cold start with no sign of a loss, any one receipt would
+// A saved block leaves its receipt on three holders in three groups. After a loss two of them may have been wiped too,
+// so every holder must be listed or written off. After a cold start with no sign of a loss, any one receipt would
 // be such a sign. So it is enough that the unlisted holders cannot have all three. A holder with gaps shows no
 // more than an unlisted one. No wait gives a holder up.
 #pragma once
@@ -43,7 +43,15 @@ struct HolderStanding {
   bool is_part_time = false;
 };
 
+enum class Setback {
+  none,      // Nothing shows that the catalog has gone back.
+  loss,      // It has.
+  unheard,   // It is known to have, and some holder on the operator's list has yet to be heard: see awaits_holders().
+  unlisted,  // Likewise, and the operator has yet to give that list.
+};
+
 struct RecoveryVerdict {
+  Setback setback = Setback::none;
   bool is_over = false;
   bool knows_names = false;                 // Enough holders have answered for a dataset's name to count as free.
   bool knows_deletions = false;             // Of the holders that noted each, one has told of it.
@@ -60,7 +68,7 @@ struct RecoveryVerdict {
 };
 
 // In `short_groups`, a holder was emptied or revoked earlier, and repair has yet to make its copies again.
-RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_lost,
+RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, Setback setback,
                                const std::set<int>& short_groups = {});
 
 }  // namespace dlvr

@@ -9,8 +9,10 @@
 namespace dlvr {
 namespace {
 
+using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Not;
 using enum HolderStanding::Listing;
 using enum HolderStanding::Presence;
 using enum HolderStanding::WriteOff;
@@ -23,8 +25,8 @@ class Verdicts : public testing::Test {
     for (int i = 0; i < count; ++i)
       holders.push_back({std::to_string(i), i % 3, i < away ? unlisted : listed, i < away ? presence : up});
   }
-  RecoveryVerdict after_cold_start() const { return judge_recovery(holders, false); }
-  RecoveryVerdict after_loss() const { return judge_recovery(holders, true); }
+  RecoveryVerdict after_cold_start() const { return judge_recovery(holders, Setback::none); }
+  RecoveryVerdict after_loss() const { return judge_recovery(holders, Setback::loss); }
 
   std::vector<HolderStanding> holders;
 };
@@ -79,6 +81,18 @@ TEST_F(Verdicts, ALossWaitsForEveryHolderHoweverLongItIsAway) {
   EXPECT_TRUE(after_loss().is_over);
 }
 
+TEST_F(Verdicts, AKnownLossServesNothingUntilTheOperatorsListIsHeard) {
+  start(600, 0);
+  const RecoveryVerdict without_list = judge_recovery(holders, Setback::unlisted);
+  EXPECT_FALSE(without_list.is_over || without_list.knows_deletions || without_list.knows_names);
+  EXPECT_THAT(without_list.remark(), HasSubstr("--hosts"));
+  start(600, 1, long_gone);
+  const RecoveryVerdict with_list = judge_recovery(holders, Setback::unheard);
+  EXPECT_FALSE(with_list.is_over || with_list.knows_deletions || with_list.knows_names);
+  holders[0].write_off = loss_accepted;
+  EXPECT_TRUE(judge_recovery(holders, Setback::unheard).knows_deletions);
+}
+
 TEST_F(Verdicts, AHolderThatWasListedMayLeave) {
   start(6, 0);
   for (HolderStanding& holder : holders) holder.presence = absent;
@@ -98,7 +112,7 @@ TEST_F(Verdicts, WritingOffThreeGroupsMustBeAcceptedForEachHolder) {
   holders[0].write_off = holders[1].write_off = loss_accepted;
   holders[2].write_off = written_off;
   EXPECT_FALSE(after_loss().is_over);
-  EXPECT_THAT(after_loss().remark(), HasSubstr("--accept-loss"));
+  EXPECT_THAT(after_loss().remark(), AllOf(HasSubstr("--went-back"), Not(HasSubstr("--power-cut"))));
   holders[2].write_off = loss_accepted;
   EXPECT_TRUE(after_loss().is_over);
 }
@@ -127,6 +141,7 @@ TEST_F(Verdicts, ACopyThatCannotBeReadIsGivenUpOnlyByTheOperator) {
 TEST_F(Verdicts, CopiesThatArePutOffKeepItGoing) {
   start(6, 0);
   holders[4].listing = put_off;
+  EXPECT_FALSE(after_cold_start().is_over);
   EXPECT_FALSE(after_loss().is_over);
   EXPECT_THAT(after_loss().to_list, ElementsAre());
 }
@@ -148,6 +163,7 @@ TEST_F(Verdicts, AColdStartWaitsForThreeGroupsHoweverLongTheyAreAway) {
   EXPECT_TRUE(after_cold_start().knows_names);
   for (const int id : {0, 1, 2}) holders[id].write_off = written_off;
   EXPECT_FALSE(after_cold_start().is_over);
+  EXPECT_THAT(after_cold_start().remark(), HasSubstr("--power-cut"));
   for (const int id : {0, 1, 2}) holders[id].write_off = loss_accepted;
   EXPECT_TRUE(after_cold_start().is_over);
 }

@@ -53,6 +53,7 @@ Async<uint64_t> copies_on_record(Context& context, HolderId holder) {
 
 std::string obstacle(const Context& context) {
   const record::Repair& repair = context.catalog.directory().repair;
+  if (awaits_holders(context.catalog.directory())) return "waiting for `dlvr recover`, since the catalog was lost";
   if (repair.copies_stuck() > 0) return "no holder can take some copies: add one, or make room";
   if (repair.copies_to_make() > 0 || repair.blocks_short() == 0) return {};
   if (!context.catalog.directory().is_lost) return "waiting for holders that are down";

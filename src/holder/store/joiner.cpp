@@ -93,18 +93,15 @@ Async<bool> Joiner::try_join(std::string gateway) {
     refusal_.clear();
   } catch (const Fault& fault) {
     if (fault.reason == "other_cluster") {
-      const std::string cure =
-          folder_.other_authority() == 0
-              ? "the catalog has forgotten all its datasets: recover from an empty catalog with this holder running"
-              : fmt::format("from before a new site that the catalog has forgotten, delete only its file `{}`",
-                            FolderNote::kFileName);
       spdlog::error(
-          "{} has the data of another cluster: empty it, or choose another data_dir. If it is this cluster's, {}",
-          node_.config().data_dir.string(), cure);
+          "{} has the data of another cluster: empty it, or choose another data_dir. If it is this cluster's, as from "
+          "before a new site that the catalog has forgotten, run `dlvr recover --adopt {}` and start it again",
+          node_.config().data_dir.string(), node_.config().name);
       spdlog::default_logger()->flush();
       std::_Exit(1);
     }
-    if (fault.reason == "other_group" || fault.reason == "name_in_use") refusal_ = fault.what();
+    if (fault.reason == "other_group" || fault.reason == "name_in_use" || fault.reason == "not_adopted")
+      refusal_ = fault.what();
     const auto level = !connection ? spdlog::level::debug : refusal_.empty() ? spdlog::level::info : spdlog::level::err;
     spdlog::log(level, "could not join through {}: {}", gateway, fault.what());
   }

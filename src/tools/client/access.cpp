@@ -56,10 +56,14 @@ void require_own_gateways(const std::filesystem::path& dir, const JsonField& clu
   }
 }
 
-Access local_access(const std::filesystem::path& dir) {
+Json read_cluster(const std::filesystem::path& dir) {
   const auto path = dir / "cluster.json";
   if (!exists(path)) refuse("there is no cluster in " + dir.string() + ": start one with `dlvr up`");
-  const Json json = parse_json(read_input(path), path.string());
+  return parse_json(read_input(path), path.string());
+}
+
+Access local_access(const std::filesystem::path& dir) {
+  const Json json = read_cluster(dir);
   const JsonField cluster(json);
   require_own_gateways(dir, cluster);
   Access access{.token = cluster["token"].text()};
@@ -106,6 +110,16 @@ Access AccessOptions::access() const {
   access.token = clean_token(access.token);
   access.ca_file = ca_file_;
   return access;
+}
+
+std::vector<std::string> AccessOptions::local_holders() const {
+  std::vector<std::string> names;
+  if (dir_.empty()) return names;
+  const Json json = read_cluster(dir_);
+  for (const JsonField& node : JsonField(json)["nodes"].items()) {
+    if (node["role"].text() == "holder") names.push_back(node["id"].text());
+  }
+  return names;
 }
 
 }  // namespace dlvr

@@ -28,6 +28,8 @@ class AccessOptions {
 
   // Reads D/cluster.json, or takes the token from its file or from DLVR_TOKEN. Throws a bad_input Fault.
   Access access() const;
+  // The names of the holders in D/cluster.json. None without --dir.
+  std::vector<std::string> local_holders() const;
 
  private:
   std::filesystem::path dir_, token_file_, ca_file_;
