@@ -1,3 +1,5 @@
+add_custom_target(unit_tests)
+
 # Makes the calling folder a library, `dlvr_NAME`, and its *_test.cpp files a test program.
 #   USES       the other folders that it may include (with those that they use)
 #   LINKS      outside libraries
@@ -18,10 +20,12 @@ function(dlvr_folder name)
     add_executable(${name}_test ${tests})
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
     target_link_libraries(${name}_test PRIVATE dlvr_${name} ${arg_TEST_USES} GTest::gmock_main)
+    add_dependencies(unit_tests ${name}_test)
     # Each program runs in four parts side by side, or all cores would wait for the longest.
     foreach(shard RANGE 3)
       add_test(NAME ${name}.${shard} COMMAND ${name}_test)
-      set_tests_properties(${name}.${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+      set_tests_properties(${name}.${shard} PROPERTIES
+        LABELS unit ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
     endforeach()
   endif()
 endfunction()
