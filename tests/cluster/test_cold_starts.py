@@ -14,7 +14,6 @@ import pytest
 from catalog_records import HOMES, RECOVERING, has_started, records
 from harness import Cluster, Node, StartCluster, dlvr, etcdctl, http_call, pause_together, wait_for
 from test_forgetful_catalog import only_these_run, put_images_back, take_images
-from test_generations import await_memory
 from test_hung_disk import restart_with_a_disk_that_can_hang
 from test_recovery import await_recovery
 from test_unheard_holders import NO_REPAIR
@@ -135,18 +134,13 @@ def test_no_wait_gives_up_holders_that_may_have_all_copies(start_cluster: StartC
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     away, others = cluster.holders[:3], cluster.holders[3:]
     await_recovery(cluster)
-    await_memory(cluster)
-    cluster.gateways[0].snapshot()
+    only_these_run(cluster, others)
+    leaver = Noise(cluster, side=1, name="known").put_all().holders(0)[0]
     only_these_run(cluster, away)
     take_images(cluster)
     saved.put_all()
     put_images_back(cluster, others)
-    cluster.gateways[0].roll_back()  # With an empty disk it would load no new dataset.
-    cluster.gateways[0].restart()
-    cluster.wait_until_serving()
 
-    newer = Noise(cluster, side=1, name="newer").put_all()
-    leaver = newer.holders(0)[0]
     leaver.kill()
     wait_for(lambda: copies_on(cluster, leaver) == 0, "a grace period to pass")
     assert "--write-off h0,h1,h2`" in cluster.run("recover", check=False).stdout

@@ -121,6 +121,7 @@ def test_a_gateway_that_outlives_a_restore_stops_serving(start_cluster: StartClu
     with pytest.raises(ConnectionError):  # It cannot know what is revoked in the restored catalog.
         noise.get(0)
     cluster.gateways[0].restart()
+    cluster.list_holders()
     wait_for(lambda: is_saved(noise.put(0)), "the restarted gateway")
     noise.put_all().assert_reads_back()
 

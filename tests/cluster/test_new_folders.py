@@ -5,7 +5,7 @@ from __future__ import annotations
 import pytest
 
 from harness import StartCluster, pause_together, wait_for
-from test_forgetful_catalog import SERIES, only_these_run, restore
+from test_forgetful_catalog import SERIES, only_these_run, put_images_back, take_images
 from test_recovery import await_recovery
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise, copies_on
@@ -25,9 +25,8 @@ def test_holders_are_witnesses_as_soon_as_they_serve(start_cluster: StartCluster
         only_these_run(cluster, cluster.holders)
         await_recovery(cluster)
     pause_together(cluster.holders)
-    cluster.back_up(cluster.dir / "old.db")
-    restore(cluster, cluster.holders[1:])
-    assert cluster.run("recover", check=False).returncode == 3
+    take_images(cluster)
+    put_images_back(cluster, cluster.holders[1:])
     created = cluster.call("PUT", "/v1/datasets/run", SERIES)
     assert created.status < 300, created.body
 

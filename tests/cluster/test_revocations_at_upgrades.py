@@ -57,6 +57,7 @@ def test_the_admin_token_recovers_a_lost_catalog_from_the_last_holder(start_clus
     for node in *cluster.catalog, gateway, cluster.holders[0]:
         node.restart()
     cluster.wait_until_serving()
+    cluster.list_holders()
     assert cluster.call("POST", "/v1/recovery").status < 300
     assert noise.get(0).status != 200, "the other two may know of its deletion"
     assert cluster.call("POST", "/v1/recovery/write-offs", {"holders": ["h1", "h2"]}).status == 200
@@ -83,7 +84,7 @@ def test_the_operator_can_repair_a_restored_cluster_that_has_lost_most_holders(s
         holder.restart()
     wait_for(lambda: status_for(cluster.token, cluster.gateways[0]) == 200, "the three holders")
     cluster.wait_until_serving()
-    cluster.run("recover", "--write-off", "h3,h4,h5,h6", "--accept-loss")
+    cluster.run("recover", "--write-off", "h3,h4,h5,h6", "--power-cut")
 
 
 def test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns(start_cluster: StartCluster) -> None:
