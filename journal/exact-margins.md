@@ -21,6 +21,14 @@ My first guess was to be exact wherever every block has a digest. But a recovery
 
 So the dataset's record says how many of its first timesteps an earlier release described. A record without that field means all of them. Holders' notes carry the record, a copy inherits the count, and timesteps appended later are exact. The price is that a timestep which an earlier release described but left empty keeps the tolerance.
 
+## Our own loaders must be exact
+
+Every test passed with exact margins, which proved little: a difference in the last bit of a double seldom changes a float32. So I compared doubles, on the voxels that two pieces share.
+
+With 400,000 SPH particles on 128³ voxels, 39,815 of 65,536 shared voxels differed, because yt counts from the corner of each piece. None differed in float32, but the sizes of the differences gave a chance of 1 in 10⁸ for each. A volume of 1024³ has several times 10⁷ shared voxels, so such loads would often have ended in a timestep that is never drawn.
+
+Rounding to fewer bits would only make that rarer. Particles are now deposited on fixed tiles, and the last 32 are kept. The resampling of spherical grids showed no differing double, and meshes add each voxel's cells in one order.
+
 ## Timesteps with no sums
 
 | option | outcome |
