@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from harness import Cluster, temporary_cluster, wait_for
-from uploads import block_bytes_on
+from uploads import MARGIN, block_bytes_on
 
 BLOCK = 16
 GRID = (2, 3, 9)  # z, y, x. Long enough for all three tiers of regions.
@@ -35,6 +35,12 @@ def fill(cluster: Cluster, kept: Path) -> None:
     assert cluster.call("PUT", "/v1/datasets/partial", description).status < 300
     voxels = values[:BLOCK, :BLOCK, :BLOCK].tobytes()
     assert cluster.call("PUT", "/v1/datasets/partial/timesteps/0/blocks/0", voxels).status < 300
+
+    # One voxel of the first block's margin is one step of float32 off. The archives have this from 0.5.0 on.
+    assert cluster.call("PUT", "/v1/datasets/rounded", {**description, "shape": [2 * BLOCK, 1, 1]}).status < 300
+    for block, line in enumerate(np.ones((2, BLOCK + MARGIN), np.float32)):
+        line.view(np.uint32)[BLOCK] += block == 0
+        assert cluster.call("PUT", f"/v1/datasets/rounded/timesteps/0/blocks/{block}", line.tobytes()).status < 300
 
     for user in "kept", "revoked":
         (kept / f"{user}.token").write_text(cluster.run("token create", user).stdout.strip())

@@ -15,6 +15,7 @@ from uploads import Noise, copies_on, status_of
 
 RELEASES = Path(__file__).with_name("releases")
 WITH_RAW_PACKS = WITHOUT_DRAINS = "0.1.0", "0.2.0"
+BEFORE_0_5_0 = "0.1.0", "0.2.0", "0.3.0", "0.4.0"
 
 
 def fill_holders(cluster: Cluster, stored: Path) -> None:
@@ -61,20 +62,24 @@ def expect_all_blocks(cluster: Cluster, values: np.ndarray) -> None:
             assert len(cluster.call("GET", f"{path}/holders").json()) == 3, path
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path: Path, release: str) -> None:
     shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
     values, token = np.load(tmp_path / "values.npy"), (tmp_path / "kept.token").read_text()
     cluster = start_cluster()
     adopt(cluster, tmp_path)
 
-    assert [entry["name"] for entry in cluster.call("GET", "/v1/datasets", token=token).json()] == ["partial", "whole"]
+    names = [entry["name"] for entry in cluster.call("GET", "/v1/datasets", token=token).json()]
+    assert names == (["partial", "whole"] if release in BEFORE_0_5_0 else ["partial", "rounded", "whole"])
     assert cluster.call("GET", "/v1/datasets", token=(tmp_path / "revoked.token").read_text()).status == 401
     assert ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "recall/format"), "which stops that release's gateways"
     expect_all_blocks(cluster, values)
     assert "sealed" not in cluster.run("recover", check=False).stdout
     expect_true_frame(cluster, token, level=0)
-    wait_for(lambda: "examined timestep 0 of partial" in cluster.gateways[0].log.read_text(), "its blocks' hashes")
+    if release in BEFORE_0_5_0:
+        wait_for(lambda: "examined timestep 0 of partial" in cluster.gateways[0].log.read_text(), "its blocks' hashes")
+    else:
+        assert cluster.call("POST", "/v1/frames", {"dataset": "rounded", "width": 32, "limit_ms": 50_000}).status == 200
     if release not in WITHOUT_DRAINS:
         cluster.run("drain", DRAINING)
         wait_for(lambda: DRAINED in cluster.revoked(), "the earlier drain to be made final")
@@ -98,12 +103,14 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     expect_true_frame(cluster, token, level=0)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_a_releases_back_up_restores_whole(start_cluster: StartCluster, tmp_path: Path, release: str) -> None:
     shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
     cluster = start_cluster()
     cluster.down()
     cluster.restore(tmp_path / "catalog.db")
+    if release not in BEFORE_0_5_0:  # Its back-up names its own site, so this cluster stands for a new one.
+        cluster.gateways[0].wipe()
     fill_holders(cluster, tmp_path)
     cluster.up()
     cluster.list_holders()
@@ -128,4 +135,4 @@ def test_holders_that_0_3_0_drained_are_not_filled_again(start_cluster: StartClu
 def test_this_build_does_not_pass_for_a_release() -> None:
     """Or `dlvr up` would add nodes to a cluster that still runs that release."""
     released = [archive.name.removesuffix(".tar.xz") for archive in RELEASES.glob("*.tar.xz")]
-    assert "0.4.0" in released and dlvr("--version").stdout.strip() not in released
+    assert "0.5.0" in released and dlvr("--version").stdout.strip() not in released
