@@ -20,6 +20,8 @@ A gateway can die after one holder has stored an upload. If the cluster then res
 
 Leaving the block off the record would let other bytes replace one that may have been confirmed. Withholding `ready` for every block with fewer than three copies would break the promise that lost holders never make a timestep unready. So only a block with neither a receipt nor three copies is marked *unproven* in its page. It can be read, and it refuses other bytes, but it is not listed as saved until repair has filled its places.
 
+I first applied that after a known loss too, because one rule is simpler. Three older tests then failed, and they were right. After a loss, a missing record says nothing, and a block of 0.2.0, which has no receipt, may well have been ready. With one of three groups gone it would never have been ready again. So the mark is made only when no loss is known.
+
 ## Copies that are listed but not read
 
 A drain counted other holders' copies of unrecorded blocks from their indexes. It now has them read back before it ends. It does so once, after all are handed on, since a drain is checked every few seconds and would otherwise read them all each time.

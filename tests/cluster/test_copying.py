@@ -5,7 +5,7 @@ import pytest
 
 import dlvr
 from catalog_records import lose_catalog
-from harness import wait_for
+from harness import pause_together, wait_for
 from test_cuts_and_surfaces import violations
 from uploads import Noise, block_bytes_on, is_saved
 
@@ -123,6 +123,24 @@ def test_blocks_out_of_reach_keep_no_others_back_and_come_with_a_repeat(start_cl
     wait_for(lambda: noise.holders(0), "its return")
     cluster.run("dataset copy", "noise", "twin")
     Noise(cluster, name="twin").wait_until_whole()
+
+
+def test_another_gateway_finishes_a_copy_though_a_holder_dies_too(start_cluster):
+    cluster = start_cluster(*NO_REPAIR, "--set", "cluster_edge=1", gateways=2)
+    noise = Noise(cluster, side=4).put_all()
+    stuck = noise.holders(0)[0]
+    pause_together([stuck])
+
+    def kill_both(_):
+        if stuck.running and cluster.call("GET", "/v1/datasets/twin", gateway=1).status == 200:
+            stuck.kill()
+            cluster.gateways[0].kill()
+
+    client = dlvr.Client(cluster.gateways[0].url, token=cluster.token)
+    assert client.copy("noise", "twin", progress=kill_both)["ready"] == [0]
+    assert not cluster.gateways[0].running
+    noise.name = "twin"
+    noise.wait_until_whole(gateway=1)
 
 
 def test_a_holder_with_damaged_copies_takes_them_from_its_peers(start_cluster):

@@ -13,11 +13,11 @@ from pathlib import Path
 import numpy as np
 
 from catalog_records import HOMES
-from harness import DLVR, Cluster, Node, StartCluster, etcdctl, wait_for
+from harness import DLVR, Cluster, Node, StartCluster, etcdctl, pause_together, wait_for
 from test_disks import files, flip_bits
 from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
 from test_unheard_holders import NO_REPAIR, leave_copies_without_receipts
-from uploads import Noise, block_bytes_on, copies_on, drain_as_far_as_it_goes, is_saved, move_copies_off, status_of
+from uploads import Noise, block_bytes_on, copies_on, is_saved, move_copies_off, status_of
 
 
 def retire(cluster: Cluster, holder: Node) -> None:
@@ -93,24 +93,27 @@ def test_forgotten_blocks_keep_three_copies_when_a_group_leaves(start_cluster: S
     noise.wait_until_whole()
 
 
-def test_a_drain_relies_on_no_damaged_copy_of_a_forgotten_block(start_cluster: StartCluster) -> None:
+def test_a_drain_relies_on_no_damaged_copy_of_a_block_that_is_on_no_record(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "region_copies=0,0,0", "--set", "scrub_period_s=100000000", holders=6)
+    leaver, others = cluster.holders[0], cluster.holders[1:4]
     only_these_run(cluster, cluster.holders[:3])
-    cluster.back_up(cluster.dir / "old.db")
-    noise = Noise(cluster, side=1).put_all()
-    leaver, heir = cluster.holders[0], cluster.holders[3]
-    for file in files([leaver], ".blocks"):  # As an earlier check of the drain leaves it.
-        shutil.copy(file, heir.dir / file.relative_to(leaver.dir))
-    flip_bits(files(cluster.holders[1:4], ".blocks"), start=4000, step=1 << 30)
-    only_these_run(cluster, cluster.holders)
-    start_from(cluster, cluster.dir / "old.db")
-    drain_as_far_as_it_goes(cluster, leaver)
-    for holder in cluster.holders[1:]:
-        assert holder.metrics()["dlvr_damaged_copies"] == (holder in cluster.holders[1:4])
-    leaver.wipe()
-    leaver.restart()
-    cluster.run("recover", check=False)
-    noise.wait_until_whole()
+    noise = Noise(cluster, side=1)
+    pause_together(others[:2])
+    with ThreadPoolExecutor() as threads:
+        threads.submit(noise.put, 0)
+        wait_for(lambda: block_bytes_on(leaver), "its first copy", pause_s=0.005)
+        cluster.gateways[0].kill()
+    (pack,) = files([leaver], ".blocks")
+    voxels = pack.read_bytes()[1000:]
+    for holder in others:
+        holder.kill()
+        shutil.copy(pack, holder.dir / pack.relative_to(leaver.dir))
+    flip_bits(files(others, ".blocks"), start=4000, step=1 << 30)
+    for node in *cluster.holders[1:], cluster.gateways[0]:
+        node.restart()
+    cluster.wait_until_serving()
+    retire(cluster, leaver)
+    assert any(file.read_bytes()[1000:] == voxels for file in files(cluster.holders[1:], ".blocks"))
 
 
 def test_gives_no_answer_without_the_catalog(start_cluster: StartCluster) -> None:

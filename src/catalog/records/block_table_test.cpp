@@ -36,6 +36,28 @@ TEST(BlockTable, TakesMemoryOnlyForWhatIsSaved) {
   EXPECT_LT(heap_bytes(), before + tables.size() * 10'000);
 }
 
+TEST(BlockTable, AnUnprovenBlockKeepsItIncompleteUntilItHasThreeCopies) {
+  BlockTable table({1, 0}, row_of(2), 1);
+  ReplicasPage page = ReplicasPage::decode("", 2);
+  std::string summaries;
+  Revision revision = 0;
+  const auto write = [&](const BlockChange& change) {
+    EXPECT_EQ(apply(change, {}, false, page, summaries), ChangeOutcome::done);
+    table.merge(0, page.encode(), ++revision);
+  };
+  const Replicas one{4, kNoHolder, kNoHolder}, two{4, 5, kNoHolder};
+  write({.block = 0, .fingerprint = 7, .replicas = one, .summary = Summary()});
+  write({.block = 1, .fingerprint = 8, .replicas = one, .summary = Summary(), .is_unproven = true});
+  write({.block = 1, .fingerprint = 8, .replicas = two, .from = one});
+  const BlockTable earlier = table;
+  write({.block = 1, .fingerprint = 8, .replicas = {4, 5, 6}, .from = two});
+  EXPECT_FALSE(earlier.is_complete());
+  EXPECT_TRUE(earlier.is_unproven(1));
+  ASSERT_TRUE(table.is_complete());
+  EXPECT_EQ(table.content(), content_of(page.fingerprints));
+  EXPECT_THAT(*table.shared_replicas(), testing::ElementsAre(Replicas{4, 4, 4}, Replicas{4, 5, 6}));
+}
+
 TEST(BlockTable, TakesPagesInAnyOrderAndLeavesItsCopiesAlone) {
   BlockTable table({1, 0}, row_of(400), 1);
   save(table, 3, {399}, 5);

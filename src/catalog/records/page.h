@@ -40,8 +40,8 @@ struct ReplicasPage {
   std::vector<Replicas> replicas;
   std::vector<VoxelHash> hashes;  // Empty if no block has one.
   SeamSums seams;
-  // The places in this page of blocks that a recovery found with neither a receipt nor three copies. Their uploads may
-  // never have been confirmed, so their timestep is not ready until repair has given them three.
+  // The places in this page of blocks that a recovery found with neither a receipt nor three copies, though no loss was
+  // known. Their uploads were probably never confirmed, so their timestep is not ready until repair has made three.
   std::set<uint32_t> unproven;
 };
 
@@ -59,7 +59,7 @@ struct BlockChange {
   SeamSums seams;                  // Likewise.
   bool sums_page = false;          // It only gives the block's page `seams`, which are over all the page's blocks.
   bool adds_hash = false;          // It only gives `hash` to the saved block, if that has none.
-  bool is_unproven = false;        // To save it: no holder has a receipt.
+  bool is_unproven = false;        // To save it. See ReplicasPage.
 };
 
 enum class ChangeOutcome {

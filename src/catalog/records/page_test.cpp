@@ -21,6 +21,19 @@ class PageTest : public testing::Test {
   std::string summaries;
 };
 
+TEST_F(PageTest, OnlyTheFirstHashOfTheSavedContentIsAdded) {
+  const auto hash = [&](Fingerprint fingerprint, char byte) {
+    return change({.block = save.block, .fingerprint = fingerprint, .hash = {byte}, .adds_hash = true});
+  };
+  EXPECT_EQ(hash(0, 'a'), ChangeOutcome::conflict);
+  change(save);
+  EXPECT_EQ(hash(10, 'b'), ChangeOutcome::conflict);
+  EXPECT_EQ(hash(9, 'c'), ChangeOutcome::done);
+  hash(9, 'd');
+  EXPECT_EQ(page.hashes.at(2), VoxelHash{'c'});
+  EXPECT_EQ(page.replicas[2], save.replicas);
+}
+
 TEST_F(PageTest, TheFirstUploadWinsWhole) {
   EXPECT_EQ(change(save), ChangeOutcome::done);
   const std::string first_summaries = summaries;

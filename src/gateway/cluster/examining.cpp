@@ -56,6 +56,7 @@ Async<Testimonies> examine_blocks(Roster& roster, Geometry geometry, std::vector
     }
     if (by_holder.empty()) co_return heard;
     std::vector<HolderId> holders;
+    holders.reserve(by_holder.size());
     for (const auto& [holder, keys] : by_holder) holders.push_back(holder);
     const std::function ask_one = [&](size_t n) -> Async<> {
       try {
