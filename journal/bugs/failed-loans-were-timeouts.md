@@ -20,6 +20,7 @@ A holder that answers `absent` for a single block is asked once more, with lende
 
 **Cost.** One more round trip for each holder that lacks a block of a coloured frame. The list travels in a field that `absent` already had, so the protocol's version stays. A holder of 0.4.0 sends none, and its failed loans are timeouts.
 
-**Left.** A lender that the gateway hears, and the borrower cannot reach, still makes a `timeout` of the borrower.
+**Later.** A lender that the gateway heard, and the borrower could not reach, still made a `timeout` of the borrower. A holder now answers `unreadable` if it lacks colours and a dial failed, or a connection broke.
+It then gets a `failure`, and another holder is asked. A dial that only used up less than 0.5 s does not count. Nor does a call that is not answered, since a slow lender looks the same, and the time has then truly run out.
 
 **Tests.** `test_colours_apart.py`, and `WithoutTheCatalogWorkThatComesBackForLackOfTimeIsNoSignOfMovedColours`.

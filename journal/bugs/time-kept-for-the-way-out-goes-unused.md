@@ -1,6 +1,6 @@
 # Frames stop drawing for a delivery that then needs far less
 
-**Found by** the audit's `figures` with seed 3107, a model's. **Fixed in part.**
+**Found by** the audit's `figures` with seed 3107, a model's. **Fixed.**
 
 **How it shows.** In two of nine runs with such frames, at load averages over 100, a frame has `timeout`s that end early and leaves soon after. The judge is right: by the promise about timeouts such a `timeout` excuses nothing.
 
@@ -14,8 +14,13 @@
 
 **Cost.** Such a frame makes one more PNG if it is still drawing near its end.
 
-**Still open.** The other two. A frame that drew on would be late whenever the estimate is right, and the gateway cannot tell when it is.
-To keep the picture back and date its `timeout`s later would only hide the fault. What could work is to draw on behind a finished PNG and make another if the links prove wider.
-That makes every unfinished frame leave at its last moment with less margin, and was not tried.
+**The other two** were ended by [a gate that drops a picture whose timeouts would be early](../true-timeouts.md). To draw on behind a finished PNG was not needed for that, and would make every unfinished frame leave at its last moment.
 
-**Tests.** `AFrameThatCompressesWellKeepsNoTimeForTheLargestPng`. `KnownIssues.ALargeFrameThatIsDueSoonAfterEndsAnothersDetailEarly` is an expected failure.
+**Two ways round that gate** were found later, by reading. It applied only while work was still out.
+
+- A holder handed a first try back. The second try seemed hopeless, but only by a deadline that had made way for a large frame's PNG, so it was never sent. On the virtual clock, work of 1.8 s in a frame of 2 s was a `timeout` at 70 ms. Hope is now judged by the time at which the frame may truly end.
+- A holder lacked some blocks just before that early deadline, and the rest were said to have run out of time. The gate now applies to every event that says so.
+
+**Cost.** Beside a large frame, such a pass waits for its late piece, and is lost if its PNG then has no room.
+
+**Tests.** `AFrameThatCompressesWellKeepsNoTimeForTheLargestPng`, `WorkThatFitsIsNoTimeoutForBeingHandedBackBesideALargeFrame`, `NoEventMaySayThatTimeIsUpBeforeItIsThoughNoWorkIsOut`
