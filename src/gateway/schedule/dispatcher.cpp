@@ -264,6 +264,7 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
     if (is_sketch_ && !fleet_.holders()[holder].has_reported_orders()) unbook(attempt, now);
     if (attempt.borrows) assigner_.shun(holder);
     if (attempt.is_first) tally_.effort_declined += attempt.effort, ++tally_.declined;
+    tally_.last_resorts_declined += !attempt.is_first && drawing.estimate.finest == kCoarsest;
     // Only first tries of interactive work count, or a piece that cannot be placed would count again and again.
     if (attempt.is_early && attempt.priority < Priority::background)
       fleet_.prices.note_declined(attempt.effort / assigner_.capacity(), fleet_.tuning);

@@ -82,6 +82,7 @@ class Dispatcher {
   struct Tally {
     double effort = 0, effort_out = 0, effort_declined = 0;
     int declined = 0;
+    int last_resorts_declined = 0;  // Later tries at level 3.
     Time last_result;
     Overdue overdue;                                              // Of interactive work on holders that still report.
     double effort_seen = 0, effort_foreseen = 0, bytes_seen = 0;  // Of all the stripes that have come.

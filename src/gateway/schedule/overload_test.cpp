@@ -173,18 +173,17 @@ TEST_F(Overload, APassThatIsWidelyHandedBackNearTheEndSendsNoRetries) {
 }
 
 // Its first tries are lost with the holders' connections, so the pass does not count as handed back.
-TEST_F(Overload, NoHolderIsSentABackupMoreThanOnceAtEachPriority) {
+TEST_F(Overload, APassWhoseLastResortsAreHandedBackIsGivenUp) {
   request(1);
   run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
+  const auto first_tries = std::ssize(open_tasks());
   for (HolderId id = 0; id < kTestHolders; ++id) scheduler.lose(id, now);
-  const size_t first_retry = sent.size();
   run_to_end([](const SentTask&) { return ResultKind::declined; });
-  std::map<std::tuple<HolderId, Index3, Priority>, int> backups;
-  for (const SentTask& task : std::span(sent).subspan(first_retry)) {
-    if (task.finest() < kCoarsest) continue;
-    EXPECT_EQ((++backups[{task.holder, task.task.blocks.low, task.task.priority}]), 1);
-  }
-  EXPECT_FALSE(backups.empty());
+  const auto is_last_resort = [](const SentTask& task) {
+    return pass_of(task.task.id) == 1 && task.finest() == kCoarsest;
+  };
+  EXPECT_THAT(std::ranges::count_if(sent, is_last_resort),
+              testing::AllOf(testing::Gt(0), testing::Le(2 * first_tries)));
 }
 
 }  // namespace

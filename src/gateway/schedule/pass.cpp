@@ -336,10 +336,8 @@ std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
       sharing.finish > (is_planned && (unclaimed || terms_.is_sketch) ? times_.finish : times_.safe(now))) {
     // What nobody is drawing is sent if it has any hope, where all else is a hole or a coarser level with no excuse.
     const bool is_owed = is_planned && (terms_.full_detail || planned.excuse() != Excuse::full);
-    // A backup is not sent back to holders that have declined it, since that takes the time that they lack.
-    const std::vector<Drawer>& hopeful = is_owed || terms_.is_sketch ? all : drawers;
-    if (!unclaimed || !(is_last_resort || is_owed) || hopeful.empty()) return std::nullopt;
-    sharing = assigner.share(estimate, unclaimed, hopeful, priority, now);
+    if (!unclaimed || !(is_last_resort || is_owed)) return std::nullopt;
+    sharing = assigner.share(estimate, unclaimed, all, priority, now);
     const auto is_feasible = [&](const Share& share) {
       const Duration trip = frame_.fleet.holders()[share.by.holder].round_trip;
       const Duration least = is_last_resort ? from_seconds(share.seconds) : sharing.soonest - now - trip;
@@ -400,7 +398,11 @@ bool Pass::is_failing() const {
   const bool is_declined = tally.effort_declined > frame_.fleet.tuning.give_up * tally.effort;
   // A coarser level takes an eighth of the reading, so backups shrink such a pass, and it keeps its place at the disks.
   const bool is_disk_bound = plan_.demand[kDisks] > plan_.demand[kHolders];
-  if (!terms_.is_sketch) return is_declined && !is_disk_bound && tally.declined >= kManyDeclined && !terms_.full_detail;
+  const bool is_past_mending =
+      tally.last_resorts_declined >= std::max<double>(kManyDeclined, frame_.fleet.tuning.give_up * std::ssize(slots_));
+  if (!terms_.is_sketch)
+    return !terms_.full_detail &&
+           (is_past_mending || (is_declined && !is_disk_bound && tally.declined >= kManyDeclined));
   if (is_declined && begun_ + 4 * duration() > times_.finish) return true;
   // The few near holders that answer long before the rest are no sample, so the pace of their results must agree.
   const Duration taken = tally.last_result - begun_;
