@@ -141,6 +141,7 @@ def test_no_wait_gives_up_holders_that_may_have_all_copies(start_cluster: StartC
     saved.put_all()
     put_images_back(cluster, others)
 
+    assert cluster.run("recover", check=False).returncode == 3
     leaver.kill()
     wait_for(lambda: copies_on(cluster, leaver) == 0, "a grace period to pass")
     assert "--write-off h0,h1,h2`" in cluster.run("recover", check=False).stdout

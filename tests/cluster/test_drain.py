@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
-from catalog_records import HOMES
+from catalog_records import HOMES, LOST, records
 from harness import DLVR, Cluster, Node, StartCluster, etcdctl, pause_together, wait_for
 from test_disks import files, flip_bits
 from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
@@ -226,7 +226,9 @@ def test_spare_copies_stay_until_a_catalog_that_went_back_is_recovered(start_clu
         return [block_bytes_on(cluster.node(name)) for name in ("h1", "h4")]
 
     before = [one, 2 * one]
-    put_images_back(cluster, cluster.holders[:5])
+    put_images_back(cluster, [cluster.node("h3")])
+    wait_for(lambda: records(cluster.catalog[0], LOST), "its sign")
+    only_these_run(cluster, cluster.holders[:5])
     Noise(cluster, side=3, name="swept").put_all()
     assert stored()[1] > before[1]
     cluster.run("dataset delete", "swept")
