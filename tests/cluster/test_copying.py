@@ -7,6 +7,7 @@ import dlvr
 from catalog_records import lose_catalog
 from harness import pause_together, wait_for
 from test_cuts_and_surfaces import violations
+from test_recovery import write_off
 from uploads import Noise, block_bytes_on, is_saved
 
 NO_REPAIR = "--set", "repair_grace_s=100000", "--set", "region_copies=0,0,0"
@@ -51,14 +52,20 @@ def test_a_copy_has_the_same_bits_and_description_and_outlives_its_source(start_
     assert frame.status == 200 and violations(cluster, frame.body) == []
 
 
-@pytest.mark.parametrize("then", ["nothing", "the loss of the catalog"])
+@pytest.mark.parametrize("then", ["nothing", "the loss of the catalog", "the loss of a holder too"])
 def test_an_unfinished_load_goes_on_under_the_new_name(start_cluster, tmp_path, then):
-    cluster = start_cluster(holders=3)
+    cluster = start_cluster()
     noise = Noise(cluster)
     assert all(is_saved(noise.put(block)) for block in (0, 5, 13))
     if then != "nothing":
-        lose_catalog(cluster, restart_holders=True)
+        gone = noise.holders(0)[:1] if "holder" in then else []
+        for holder in gone:
+            holder.kill()
+        lose_catalog(cluster)
+        if gone:
+            write_off(cluster, gone)
         cluster.run("recover", check=False)
+        assert noise.put(1) == 409
     cluster.run("dataset copy", "noise", "onward")
     assert saved(cluster, "onward") == [0, 5, 13]
     assert Noise(cluster, name="onward", seed=2).put(13) == 409
