@@ -16,7 +16,7 @@ No code's attribute is known by name. Coordinates that were already understood p
 A wrong statement mostly leaves a gap or an overlap, which is refused. A missing outer layer leaves neither, and only `--ranks` notices it.
 
 A spherical voxel takes the cell that holds its centre. Interpolating would be smoother, but would smear a shock and make values that the run never had. It was not built.
-Later, [cells that are smaller than a voxel](small-spherical-cells.md) came to be averaged.
+Later, [voxels came to hold means](small-spherical-cells.md), because sampling lost or multiplied mass.
 
 ## Speed
 

@@ -1,4 +1,4 @@
-# Spherical cells that are smaller than a voxel
+# Spherical cells that hold no voxel's centre, or too many
 
 ## The problem
 
@@ -11,10 +11,38 @@ A voxel took the value of the cell at its centre. On radii that span a factor of
 | Refuse the default box if a shell is thinner than a voxel | Not built. Nearly every logarithmic grid would be refused, and a box that the user chose would still lose the mass. |
 | Sample more finely where cells are small | Not built. The samples needed grow with the cube of the ratio, and one thin shell far out needs billions. |
 | Cut cells into parts, and give each to the voxel at its centre | A test disc lost 15% at one size of voxel. A part that straddled a face went wholly to one side, alike all round the disc. |
-| **Share each part among the voxels that it meets** | A part counts as the upright box with the same spread. A core, an inner shell and a disc kept 98.8% to 100.1% of their mass, at five sizes from 16 to 97 voxels a side. |
+| Share each part among the voxels that it meets | A part counts as the upright box with the same spread. A core, an inner shell and a disc kept 98.8% to 100.1% of their mass, at five sizes from 16 to 97 voxels a side. |
 
-Only voxels that meet a cell of under half their width are averaged. That took about 3.7 µs a voxel, and elsewhere a shock stays sharp. A grid of 128 × 64 × 128 cells, read twice as 256³ voxels, took 7.8 s against 6.0 s (one run each).
-The price is that cells near a voxel's size are still sampled: a lone dense shell of those came to between 91% and 103% of its mass.
+At first only voxels that met a cell of under half their width were averaged, at about 3.7 µs a voxel. The others were still sampled.
+
+## Sampling fails for larger cells too
+
+A lone shell about a voxel thick had come to between 91% and 103% of its mass, which seemed bearable. But a ring or a disc lies along the voxels' faces, so its errors do not cancel.
+On 32 even shells and 32 angles from the pole, in the default box or one a voxel smaller, rings one shell wide and two cells tall had from 49% to 150% of their mass.
+
+| option | seven shells | seven rings | seconds for these and five other loads |
+|---|---|---|---|
+| Average only cells under half a voxel | 98% to 108% | 49% to 150% | 3.2 |
+| Average all, with parts in three dimensions | 99% to 101% | 99.6% to 100.1% | 14.1 |
+| **Average all, by way of rings around the z axis** | 99% to 101% | 99.6% to 100.2% | 6.3 |
+
+A higher threshold gave the second row's numbers at its cost, since the default voxel is as wide as an even shell. It would also leave the fault for larger cells: a slab five voxels thick can hold four centres or six.
+
+The chosen way uses that r and θ decide only the height and the distance from the axis, and that distance and φ decide x and y. So the geometry is two sparse matrices, each worked out in a plane, and the cells are only multiplied by them.
+A ring is half a voxel wide, which blurs a jump by up to an eighth of its height. Seconds of one core for one reading, one run each on a busy machine:
+
+| cells | voxels | mostly sampled | by rings |
+|---|---|---|---|
+| 128 × 64 × 128 | 256³ | 1.3 | 10.1 |
+| 16 × 8 × 16 | 192³ | 0.5 | 3.1 |
+| 256 × 128 × 512 | 64³ | 23.5 | 8.1 |
+
+So a default load takes about seven times as long as when it was sampled. That is the price of the mass.
+
+## What remains
+
+A voxel at the grid's edge has data or has none, so the volume there is still sampled. A skin a tenth of a voxel thick on the inner boundary had 79% to 136% of its mass, and a grid that was itself a disc of one to five voxels had 65% to 128%.
+Counting the outside as empty would keep a density's mass, but would give a temperature values that no cell has.
 
 A mean must leave out fill values, so a file's numbers are now decoded before they are resampled, and fill values cannot be changed afterwards.
 

@@ -1,4 +1,4 @@
-"""Spherical grids whose cells are smaller than the voxels."""
+"""A spherical grid's voxels are the means of its cells, whatever their sizes."""
 
 from __future__ import annotations
 
@@ -39,6 +39,18 @@ def test_mass_in_cells_that_hold_no_voxels_centre_is_kept(load, side, cells):
     volume = load(density := dense(cells), side=side)
     mass = np.nansum(whole(volume), dtype=float) * np.prod(volume.spacing)
     assert mass == pytest.approx(np.sum(density * VOLUMES), rel=0.02)
+
+
+@pytest.mark.parametrize("side", [63, 64])
+@pytest.mark.parametrize("cells", [np.s_[6], np.s_[12], np.s_[7, 15:17], np.s_[9, 15:17], np.s_[9:12, 15, 3]])
+def test_so_is_that_of_cells_about_a_voxel_thick(side, cells):
+    r, theta = np.linspace(0, 1, 33), np.linspace(0, np.pi, 33)
+    volumes = np.einsum("i,j,k", np.diff(r**3) / 3, -np.diff(np.cos(theta)), np.diff(PHI))
+    density = np.zeros(volumes.shape)
+    density[cells] = 1
+    volume = from_spherical(density, r=r, theta=theta, phi=PHI, axes="xyz", side=side)
+    mass = np.nansum(whole(volume), dtype=float) * np.prod(volume.spacing)
+    assert mass == pytest.approx(volumes[cells].sum(), rel=0.01)
 
 
 def test_a_voxel_is_the_same_in_every_piece():

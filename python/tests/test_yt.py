@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import yt
 from mesh_files import ramses
+from spherical_means import check_means, values_at
 from test_volume import RAMP
 
 from dlvr import BadVolume, from_yt
@@ -272,14 +273,7 @@ def test_a_box_that_is_empty_or_would_wrap_is_refused():
         from_yt(dataset.sphere("c", 0.4), ("stream", "f"))
 
 
-def places_of(volume):
-    """r, theta and phi of each voxel, indexed [x][y][z]."""
-    x, y, z = (np.indices(volume.shape[::-1]).T * volume.spacing + volume.origin + np.divide(volume.spacing, 2)).T
-    r = np.sqrt(x**2 + y**2 + z**2)
-    return np.stack([r, np.arccos(z / r), np.arctan2(y, x) % (2 * np.pi)], axis=-1)
-
-
-def test_a_refined_spherical_mesh_has_yts_values_at_the_voxels_centres():
+def test_a_refined_spherical_mesh_has_the_means_of_its_finest_cells():
     bounds = np.array([[0.5, 2.5], [0, np.pi], [0, 2 * np.pi]])
     grids = [
         {"left_edge": bounds @ [1 - low, low], "right_edge": bounds @ [1 - high, high], "level": level}
@@ -296,22 +290,24 @@ def test_a_refined_spherical_mesh_has_yts_values_at_the_voxels_centres():
         length_units="m",
         units="kg/m**3",
     )
-    found, places = in_pieces(volume), places_of(volume) / [1000, 1, 1]
-    inside = abs(places[..., 0] - 1.5) < 1
-    assert volume.shape == (14, 20, 20) and np.array_equal(np.isfinite(found), inside)
-    theirs = dataset.find_field_values_at_points(("gas", "density"), places[inside])
-    np.testing.assert_allclose(found[inside], 1000 * theirs.d, rtol=1e-6)
+    assert volume.shape == (14, 20, 20)
+
+    def finest(places):
+        coarse, fine = (
+            values_at(places, np.linspace(grid.LeftEdge.d, grid.RightEdge.d, 9).T * [[1000], [1], [1]], grid[field].d)
+            for grid in dataset.index.grids
+        )
+        return 1000 * np.where(np.isnan(fine), coarse, fine)
+
+    field = "gas", "density"
+    check_means(volume, finest)
 
 
 def test_a_stretched_spherical_grid():
     edges = [np.geomspace(1, 9, 4), np.arccos(np.linspace(1, -1, 5)), np.linspace(0, 2 * np.pi, 6)]
     place = {"bbox": np.array([each[[0, -1]] for each in edges]), "cell_widths": list(map(np.diff, edges))}
     dataset = yt.load_uniform_grid({"f": RAMP.T}, (3, 4, 5), geometry="spherical", **place)
-    volume = from_yt(dataset, ("stream", "f"), side=18)
-    found, places = in_pieces(volume), places_of(volume)
-    inside = abs(places[..., 0] - 5) < 4
-    cells = tuple(np.digitize(places[inside, n], edges[n]) - 1 for n in range(3))
-    np.testing.assert_array_equal(found[inside], RAMP.T[cells])
+    check_means(from_yt(dataset, ("stream", "f"), side=18), lambda places: values_at(places, edges, 1.0 * RAMP.T))
 
 
 @pytest.mark.parametrize("side", [67.77, 142.857, 0.1, 147.6])

@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+from spherical_means import check_means, values_at
 
 import dlvr
 from import_routes import Routes, field, hdf5
@@ -97,20 +98,14 @@ def test_parts_that_do_not_fit_are_refused(change, words):
         dlvr.join_parts([whole[..., :4], change(whole[..., 4:])])[0].survey()
 
 
-# No cell is small beside the voxels, so none is averaged.
 EDGES = np.geomspace(7, 20, 13), np.linspace(0, np.pi, 8), np.linspace(-1, 2 * np.pi - 1, 10)
 STAR = np.arange(9 * 7 * 12.0).reshape(9, 7, 12)
 
 
-def sampled(low, step, shape):
-    """One voxel at a time."""
-    values = np.full(shape[::-1], np.nan)
-    for index in np.ndindex(*shape):
-        x, y, z = low + (np.array(index) + 0.5) * step
-        if 7 <= (r := np.sqrt(x * x + y * y + z * z)) < 20:
-            places = r, np.arccos(z / r), (np.angle(x + 1j * y) + 1) % (2 * np.pi) - 1
-            values[index[::-1]] = STAR.T[tuple(sum(edges <= at) - 1 for edges, at in zip(EDGES, places, strict=True))]
-    return values
+def resampled(cells, points, **box):
+    volume = dlvr.from_spherical(cells, r=points[0], theta=points[1], phi=points[2], **box)
+    check_means(volume, lambda places: values_at(places, EDGES, cells.T))
+    return volume.read(tuple(map(slice, volume.shape)))
 
 
 def centres():
@@ -119,13 +114,15 @@ def centres():
 
 @pytest.mark.parametrize("points", [EDGES, [each.astype("f4") for each in centres()]])
 def test_a_spherical_grid_is_resampled(routes, points, monkeypatch):
-    monkeypatch.setattr(dlvr.readers.shells, "_MOST_VALUES_READ", 200)
+    expected = resampled(np.where(STAR == 59, np.nan, STAR), points, side=40, low=(-18, -13, -22), high=(22, 5.5, 6))
+    monkeypatch.setattr(dlvr.readers.shells, "_MOST_VALUES_READ", 2000)
     hdf5("star.h5", {"entropy": STAR, "mesh/r": points[0], "mesh/th": points[1], "mesh/ph": points[2]}, time=0.3)
     box = "--side", 40, "--min", "-18,-13,-22", "--max", "22,5.5,6"
-    expected = sampled((-18, -13, -22), 1, (40, 19, 28))
     for result in routes.commands("--spherical", "mesh/r,mesh/th,mesh/ph", *box, "--fill", 59, "star.h5"):
-        result.check(np.where(expected == 59, np.nan, expected), origin=[-18, -13, -22], spacing=[1] * 3, times=[0.3])
-    assert 59 in expected
+        result.check(expected, origin=[-18, -13, -22], spacing=[1] * 3, times=[0.3])
+    assert not np.allclose(
+        expected, resampled(STAR, points, side=40, low=(-18, -13, -22), high=(22, 5.5, 6)), equal_nan=True
+    )
     routes.native("star.h5").check_refused("--spherical")
 
 
@@ -134,7 +131,7 @@ def test_named_axes_degrees_falling_angles_and_times(routes):
     places = {"rad": ("rad", r, {"units": "km"}), "az": ("az", np.degrees(phi), {"units": "degrees"})}
     series = np.stack([STAR, -STAR])[:, :, ::-1].transpose(0, 3, 1, 2)
     field(series, ("time", "rad", "az", "co"), time=[1.0, 4], co=theta[::-1], **places).to_netcdf("star.nc")
-    expected = sampled(-20, 1.25, (32, 32, 32))
+    expected = resampled(STAR, EDGES, side=32)
     for result in routes.commands("--spherical", "rad,co,az", "--side", 32, "--first-axis-is-time", "star.nc"):
         result.check(expected, -expected, origin=[-20] * 3, times=[1, 4], length_units="km")
     routes.native("--spherical", "r,co,az", "star.nc").check_refused("no array", "'r'")

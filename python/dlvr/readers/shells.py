@@ -1,7 +1,7 @@
 """Resamples the grids of a spherical mesh on a box of cubes.
 
-A voxel has the value of the cell that holds its centre. Where cells are less than half a voxel wide, that would skip
-most of them, so there it has the mean by volume of the cells in it. Its value does not depend on the box that is read.
+A voxel has the mean by volume of the cells in it, which does not depend on the box that is read. Cells are first shared
+among thin rings around the z axis, and those among the voxels. So all geometry is worked out in two dimensions.
 """
 
 from __future__ import annotations
@@ -9,8 +9,9 @@ from __future__ import annotations
 import itertools
 import math
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -19,17 +20,17 @@ import numpy.typing as npt
 from ..errors import BadVolume
 from ..grid import Axis, Extent
 from ..quantities import in_units
+from .pasting import Floats
+from .polar import Shares
 
-Floats = npt.NDArray[np.float64]
 Box = tuple[slice, ...]
 
 TURN = 2 * math.pi
 _MOST_VOXELS_A_SIDE = 1 << 16
 _MOST_SIDE_AT_ONCE = 48
 _MOST_VALUES_READ = 1 << 23
-_SMALL = 0.5  # Of a voxel. Where a cell is narrower, all cells are cut into parts, and those are averaged.
-_WIDEST_PART = 0.75  # Of a voxel,
-_WIDEST_ANGLE = 1 / 6  # and of its own radius: near the centre a few voxels may hold most of the mass.
+_THIN = 0.5  # Of a voxel. The default box tells of shells that are thinner.
+_RING = 0.5  # A ring's width, in voxels. It is one voxel tall.
 
 
 @dataclass
@@ -63,12 +64,20 @@ class Cubes:
         across = np.hypot(x, y)
         return np.sqrt(across**2 + z**2), np.arctan2(across, z), np.arctan2(y, x)[0]
 
+    def rings(self, box: Box) -> range:
+        """The numbers of those that meet it, counted from the z axis."""
+        low, high = (
+            self.start[:2] / self.step + [getattr(cut, end) for cut in box[:0:-1]] for end in ("start", "stop")
+        )
+        nearest, farthest = math.hypot(*np.clip(0, low, high)), math.hypot(*np.maximum(-low, high))
+        return range(max(int(nearest / _RING) - 1, 0), int(farthest / _RING) + 2)
+
     def bounds(self, box: Box) -> _Bounds:
-        """With a margin, for the parts of cells that reach into it."""
+        """With a margin, for the cells that share a ring with it."""
         low, high = (
             self.start + self.step * np.array([getattr(cut, end) for cut in box[::-1]]) for end in ("start", "stop")
         )
-        middle, half = (low + high) / 2, (high - low) / 2 + self.step / 2
+        middle, half = (low + high) / 2, (high - low) / 2 + self.step
         nearest, farthest = math.hypot(*np.maximum(abs(middle) - half, 0)), math.hypot(*abs(middle) + half)
 
         def angle_seen(axes: slice) -> float:
@@ -100,17 +109,8 @@ class _Bounds:
         return tuple(slice(cells[0], cells[-1] + 1) if len(cells) else slice(0, 0) for cells in met)
 
 
-def _cut(edges: Floats, longest: Any) -> tuple[npt.NDArray[np.intp], Floats, Floats]:
-    """Cuts each cell into equal parts. Gives each part's cell, and its ends."""
-    widths = np.diff(edges)
-    counts = np.maximum(np.ceil(widths / longest), 1).astype(np.intp)
-    cells = np.repeat(np.arange(len(widths)), counts)
-    steps, nth = (widths / counts)[cells], np.arange(len(cells)) - (np.cumsum(counts) - counts)[cells]
-    return cells, edges[cells] + nth * steps, edges[cells] + (nth + 1) * steps
-
-
 class Resampled:
-    """Indexed [z][y][x]. Of grids that overlap, the later holds. Their outer edges may be off by `slack`, by axis."""
+    """Indexed [z][y][x]. The grids' outer edges may be off by `slack`, by axis."""
 
     def __init__(self, grids: Sequence[SphericalGrid], cubes: Cubes, slack: Sequence[float] = (0, 0, 0)) -> None:
         self._grids, self._cubes, self._slack = grids, cubes, slack
@@ -121,7 +121,7 @@ class Resampled:
         step, units = self._cubes.step, f" {self._cubes.units}".rstrip()
         shells = np.concatenate([[r[:-1], r[1:]] for r in (grid.edges[0] for grid in self._grids)], axis=1)
         widths = shells[1] - shells[0]
-        if not self._cubes.is_chosen and (small := shells[:, widths < _SMALL * step]).size:
+        if not self._cubes.is_chosen and (small := shells[:, widths < _THIN * step]).size:
             warnings.warn(
                 f"the shells from r = {small.min():.3g} to {small.max():.3g}{units} are up to "
                 f"{step / widths.min():.0f} times thinner than a voxel, and are averaged. To see their detail, load a "
@@ -141,7 +141,8 @@ class Resampled:
         if max(sides) <= _MOST_SIDE_AT_ONCE:
             cells = [bounds.cells_of(self._grids[number]) for number in numbers]
             counts = [math.prod(cut.stop - cut.start for cut in some) for some in cells]
-            if sum(counts) <= _MOST_VALUES_READ or max(sides) == 1:
+            in_rings = len(self._cubes.rings(box)) * sides[0] * max(phi.stop - phi.start for _, _, phi in cells)
+            if max(sum(counts), in_rings) <= _MOST_VALUES_READ or max(sides) == 1:
                 met = zip((self._grids[number] for number in numbers), cells, counts, strict=True)
                 return self._from_cells(box, bounds, [_Cells(grid, some) for grid, some, count in met if count])
         axis = sides.index(max(sides))
@@ -150,127 +151,47 @@ class Resampled:
         return np.concatenate([self._read(half, numbers) for half in halves], axis)
 
     def _from_cells(self, box: Box, bounds: _Bounds, met: Sequence[_Cells]) -> Floats:
+        """A voxel has data if its centre or most of it has, as around a small hole."""
         centres = self._cubes.centres(box)
-        values = np.full(centres[0].shape, np.nan)
+        has_data, totals = np.zeros(centres[0].shape, bool), np.zeros((2, *centres[0].shape))
         for cells in met:
-            cells.sample(centres, self._slack, values)
-        step = self._cubes.step
-        if not (radii := [radius for cells in met for radius in cells.radii_of_small(step)]):
-            return values
-        # All parts that share a voxel with a small cell lie within this range of radii.
-        near = _Bounds([(min(radii) + max(radii)) / 2], [(max(radii) - min(radii)) / 2 + 3 * step])
-        means = _Means(self._cubes, box)
-        for cells in met:
-            for parts in cells.parts(bounds, near, step):
-                means.add(parts)
-        return means.in_place_of(values)
-
-
-@dataclass
-class _Parts:
-    """A thin shell of parts of cells. The arrays broadcast to a row for each theta, and a column for each phi."""
-
-    centres: Sequence[Floats]  # z, y and x.
-    widths: Sequence[Floats]  # Of the upright box that has the same spread along z, y and x.
-    volumes: Floats
-    values: Floats
-    is_of_small_cell: npt.NDArray[np.bool_]
-
-
-class _Means:
-    """By volume, in a box of voxels. A part is shared among the up to eight that its box meets."""
-
-    def __init__(self, cubes: Cubes, box: Box) -> None:
-        self._cubes, self._box = cubes, box
-        self._shape = tuple(cut.stop - cut.start + 2 for cut in box)  # With a rim, for the shares that fall outside.
-        self._sums, self._volumes, self._small = np.zeros((3, math.prod(self._shape)))
-
-    def add(self, parts: _Parts) -> None:
-        step, counts = self._cubes.step, np.isfinite(parts.values)
-        lowest, lower_shares = np.zeros(counts.shape, np.intp), []
-        for centre, width, start, cut, size in zip(
-            parts.centres, parts.widths, self._cubes.start[::-1], self._box, self._shape, strict=True
-        ):
-            low = (centre - width / 2 - start) / step
-            voxel = np.floor(low).astype(np.intp)
-            lower_shares.append(np.minimum((voxel + 1 - low) * step / width, 1))
-            counts &= (voxel >= cut.start - 1) & (voxel < cut.stop)
-            lowest = lowest * size + (voxel - cut.start + 1)
-        if not counts.any():
-            return
-        voxels, volumes = lowest[counts][None], parts.volumes[counts][None]
-        for axis, lower in enumerate(np.broadcast_to(shares, counts.shape)[counts] for shares in lower_shares):
-            voxels = np.concatenate([voxels, voxels + math.prod(self._shape[axis + 1 :])])
-            volumes = np.concatenate([volumes * lower, volumes * (1 - lower)])
-        first = voxels.min()
-        for total, factor in (
-            (self._sums, parts.values[counts]),
-            (self._volumes, 1),
-            (self._small, parts.is_of_small_cell[counts]),
-        ):
-            binned = np.bincount((voxels - first).ravel(), (volumes * factor).ravel())
-            total[first : first + len(binned)] += binned
-
-    def in_place_of(self, at_centres: Floats) -> Floats:
-        """Where there are small cells. A voxel has data if its centre or most of it has, as around a small hole."""
-        totals = self._sums, self._volumes, self._small
-        sums, volumes, small = (total.reshape(self._shape)[1:-1, 1:-1, 1:-1] for total in totals)
-        is_averaged = (small > 0) & (np.isfinite(at_centres) | (volumes > self._cubes.step**3 / 2))
-        return np.divide(sums, volumes, out=at_centres, where=is_averaged)
+            has_data |= cells.have_data_at(centres, self._slack)
+            totals += cells.totals(self._cubes, box, bounds)
+        sums, shares = totals
+        has_data = shares > np.where(has_data, 0, 0.5)
+        return np.asarray(np.divide(sums, shares, out=np.full_like(sums, np.nan), where=has_data))
 
 
 class _Cells:
     """A box of one grid's cells."""
 
     def __init__(self, grid: SphericalGrid, box: Box) -> None:
-        self._grid_edges, self._box = grid.edges, box
+        self._first_phi = grid.edges[2][0]
         self._edges = [edges[cut.start : cut.stop + 1] for edges, cut in zip(grid.edges, box, strict=True)]
         self._values = grid.read(box)
 
-    def sample(self, centres: Sequence[Floats], slack: Sequence[float], values: Floats) -> None:
-        """Sets the values at those of these places that its cells hold."""
-        r, theta, phi = centres
-        start = self._grid_edges[2][0] - slack[2]
-        is_held, cells = np.ones(values.shape, bool), []
-        for places, edges, off in zip((r, theta, start + (phi - start) % TURN), self._edges, slack, strict=True):
-            is_held &= (places >= edges[0] - off) & (places <= edges[-1] + off)
-            cells.append(np.searchsorted(edges[1:-1], places, "right"))
-        np.copyto(values, self._values[tuple(cells)], where=is_held)
+    def have_data_at(self, places: Sequence[Floats], slack: Sequence[float]) -> npt.NDArray[np.bool_]:
+        r, theta, phi = places
+        start = self._first_phi - slack[2]
+        is_held, cells = np.ones(r.shape, bool), []
+        for along, edges, off in zip((r, theta, start + (phi - start) % TURN), self._edges, slack, strict=True):
+            is_held &= (along >= edges[0] - off) & (along <= edges[-1] + off)
+            cells.append(np.searchsorted(edges[1:-1], along, "right"))
+        return np.asarray(is_held & np.isfinite(self._values[tuple(cells)]))
 
-    def radii_of_small(self, voxel: float) -> list[float]:
-        """The least and the greatest of the shells that have cells which are small beside such a voxel, if any has."""
-        r, angle = self._edges[0], min(np.diff(edges).min() for edges in self._edges[1:])
-        shells = np.flatnonzero(np.minimum(np.diff(r), r[1:] * angle) < _SMALL * voxel)
-        return [r[shells[0]], r[shells[-1] + 1]] if len(shells) else []
+    def totals(self, cubes: Cubes, box: Box, bounds: _Bounds) -> Floats:
+        """For each voxel, the sum of the cells' values times the shares of it that they fill, and that of those."""
+        (r, theta, phi), step, rings = self._edges, cubes.step, cubes.rings(box)
+        z, y, x = (range(cut.start, cut.stop) for cut in box)
+        has_data = np.isfinite(self._values)
+        terms = np.stack([np.where(has_data, self._values, 0), has_data], axis=-1)
 
-    def parts(self, bounds: _Bounds, near: _Bounds, voxel: float) -> Iterator[_Parts]:
-        """Those that meet the bounds, and the radii that are `near`."""
-        r, theta, phi = self._edges
-        shells, inner, outer = _cut(r, np.minimum(_WIDEST_PART * voxel, _WIDEST_ANGLE * r[1:]))
-        for part in np.flatnonzero(bounds.meet(0, inner, outer) & near.meet(0, inner, outer)):
-            shell, radius = shells[part], (inner[part] + outer[part]) / 2
-            widest = min(_WIDEST_PART * voxel / outer[part], _WIDEST_ANGLE)
-            cuts = enumerate((_cut(theta, widest), _cut(phi, widest)), 1)
-            (rings, north, south), (wedges, west, east) = (
-                [each[bounds.meet(axis, *cut[1:])] for each in cut] for axis, cut in cuts
-            )
-            polar, azimuth = (north + south)[:, None] / 2, (west + east) / 2
-            up, out, sines, cosines = np.cos(polar), np.sin(polar), np.sin(azimuth), np.cos(azimuth)
-            deep, tall, broad = (
-                outer[part] - inner[part],
-                radius * (south - north)[:, None],
-                radius * out * (east - west),
-            )
-            outward = np.hypot(deep * out, tall * up)
-            angles = np.minimum.outer(np.diff(theta)[rings], np.diff(phi)[wedges])
-            yield _Parts(
-                (radius * up, radius * out * sines, radius * out * cosines),
-                (
-                    np.hypot(deep * up, tall * out),
-                    np.hypot(outward * sines, broad * cosines),
-                    np.hypot(outward * cosines, broad * sines),
-                ),
-                (outer[part] ** 3 - inner[part] ** 3) / 3 * np.outer(np.cos(north) - np.cos(south), east - west),
-                self._values[shell][np.ix_(rings, wedges)],
-                np.minimum(r[shell + 1] - r[shell], r[shell + 1] * angles) < _SMALL * voxel,
-            )
+        def meet_radii(inner: Floats, outer: Floats) -> npt.NDArray[np.bool_]:
+            return bounds.meet(0, inner * step, outer * step)
+
+        upright = Shares(r / step, theta, meet_radii, partial(bounds.meet, 1), is_revolved=True)
+        in_rings = upright.summed(terms, (cubes.start[2] / step, 1, z), (0, _RING, rings))  # By z, ring and phi.
+        radii = _RING * np.arange(rings.start, rings.stop + 1)
+        flat = Shares(radii, phi, np.less, partial(bounds.meet, 2), is_revolved=False)
+        per_area = in_rings.transpose(1, 2, 0, 3) / (np.diff(radii**2) / 2)[:, None, None, None]
+        return flat.summed(per_area, (cubes.start[0] / step, 1, x), (cubes.start[1] / step, 1, y)).T

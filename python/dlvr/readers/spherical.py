@@ -16,7 +16,8 @@ from ..grid import ORDERS, Extent
 from ..metadata import Described
 from ..metadata.described import LazyArray
 from ..volume import as_numpy
-from .shells import TURN, Box, Cubes, Floats, Resampled, SphericalGrid
+from .pasting import Floats
+from .shells import TURN, Box, Cubes, Resampled, SphericalGrid
 
 _NAMES = "r", "theta", "phi"
 _ROUNDING = 1e-5  # Of an angle in float32, or in print.

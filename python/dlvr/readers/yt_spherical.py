@@ -10,7 +10,8 @@ import numpy as np
 
 from ..errors import BadVolume
 from ..metadata.described import Described, LazyArray
-from .shells import TURN, Box, Cubes, Floats, Resampled, SphericalGrid
+from .pasting import Floats
+from .shells import TURN, Box, Cubes, Resampled, SphericalGrid
 
 if TYPE_CHECKING:
     from .yt_field import Field
