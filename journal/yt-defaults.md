@@ -38,7 +38,8 @@ A level that the user names is bound only by the limit on blocks, which is now c
 Bare corners stay in `code_length`. Reading them in the new default would have turned an existing script's box into one voxel, in silence.
 
 **Cosmological lengths** had three options. Proper ones keep an integral right, but no two outputs share a grid. Comoving ones load a series, but a single output's mass is wrong by a³. A dataset with a spacing for each timestep would be right, but touches every
-reduction and frame. So one output is proper, and a series is comoving, labelled so, with a warning. That is the one default here whose integral needs a factor.
+reduction and frame. So one output is proper, and a series is comoving, labelled so, with a warning. That is the one default here whose integral needs a factor: at a = 0.1 it was 1,000 times the mass.
+The warning is seen only by whoever loads the series, so every integral now comes with its units. Comoving densities by default would make it a mass, but then one output and a series would have different values. They are one option away, and the manual leads with that.
 
 **Extensive fields.** Units alone do not tell: `kT` is an energy and the Jeans mass a mass, and neither grows with a cell. Inputs alone do not either, since a mass over a volume uses the volume.
 Both together are taken as proof, and one alone as a question. Doubling the volume in yt's field detector was not built: a field with a threshold is all zeros on its made-up data.
@@ -51,5 +52,6 @@ Refusing would have been simpler, but the radial velocity is what these runs are
 ## Wrong guesses
 
 - I took yt's list of a field's inputs to be whole. Below a field that needs neighbours it goes to another detector, so the gradient of the radial velocity was still wrong.
+- I took all offsets from the centre to come from yt's radii and angles. Its angular momentum subtracts the centre by itself and never wraps, so a halo on a periodic face had lever arms as long as the box.
 - The test of octrees had one cell. With yt 4.1, `load_octree` ignored its refinement. The tests now write a RAMSES output.
 - The test of field parameters compared with yt's own values in a periodic box about 0, and so held the wrong sign in place. It now compares in a box that begins at 0, and a new test compares with the formula.

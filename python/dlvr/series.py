@@ -87,8 +87,9 @@ def _comoving_if_expanding(volumes: list[Volume], stated: Json) -> list[Volume]:
     if not all(places) or "length_units" in stated or all(it.spacing == volumes[0].spacing for it in volumes):
         return volumes
     warnings.warn(
-        f"the box expands, so its lengths are saved as comoving ones, in {places[0]['length_units']}. The values are "
-        "proper, so multiply an integral by the cube of its timestep's expansion factor.",
+        f"the box expands, so its lengths are saved as comoving ones, in {places[0]['length_units']}. A proper "
+        "density's integral over those is no mass. For one that is, give from_yt comoving units, such as "
+        'units="Msun/Mpccm**3" and length_units="Mpccm".',
         stacklevel=1,
     )
     return [volume.restated(place) for volume, place in zip(volumes, places, strict=True)]

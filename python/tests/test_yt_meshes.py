@@ -193,7 +193,9 @@ def test_a_cosmological_series_runs_forwards_on_a_comoving_grid(tmp_path):
         series = dataset_of(*(from_yt(run, DENSITY) for run in runs))
     assert series["times"] == pytest.approx([runs[n].current_time.to_value("s") for n in (1, 0, 2)])
     assert (series["length_units"], series["spacing"]) == ("cmcm", pytest.approx([1.1e25 / 16] * 3))
-    assert dataset_of(*(from_yt(run, DENSITY, length_units="Mpccm") for run in runs))["length_units"] == "Mpccm"
+    comoving = [from_yt(run, DENSITY, units="Msun/Mpccm**3", length_units="Mpccm") for run in runs]
+    assert dataset_of(*comoving)["length_units"] == "Mpccm"
+    assert list(map(integral, comoving)) == pytest.approx([total(run, MASS).to_value("Msun") for run in runs])
 
 
 @pytest.mark.parametrize("edges", [(-1, 1), (0, 2), (0.3, 2.3)])
@@ -222,6 +224,29 @@ def test_an_outflow_in_a_periodic_box_flows_out(edges, off_centre):
         run.add_gradient_fields(("gas", "radial_velocity"))
         slopes = in_pieces(from_yt(run, ("gas", "radial_velocity_gradient_x")))
         np.testing.assert_allclose(slopes[1:-1], np.gradient(3 * radii, 0.25, axis=0)[1:-1], atol=1e-5)
+
+
+@pytest.mark.parametrize("periodic", ["", "x", "xyz"])
+@pytest.mark.parametrize("edges", [(-1, 1), (0, 2)])
+def test_angular_momentum_is_about_the_nearest_image_of_the_centre(edges, periodic):
+    flow = {f"velocity_{axis}": (CUBE**power, "cm/s") for power, axis in enumerate("xyz")}
+    run = yt.load_uniform_grid(flow | {"density": (CUBE, "g/cm**3")}, CUBE.shape, 3, np.array([edges] * 3), nprocs=2)
+    centre, offsets = edges[0] + np.array([0.1, 1.7, 0.3]), (np.indices(CUBE.shape).T + 0.5) / 4 - [0.1, 1.7, 0.3]
+    offsets = 3 * np.where([axis in periodic for axis in "xyz"], (offsets + 1) % 2 - 1, offsets)
+    spins = np.cross(offsets, CUBE.T[..., None] ** np.arange(3)).T
+    expected = {f"specific_angular_momentum_{axis}": spins[n] for n, axis in enumerate("xyz")}
+    expected["angular_momentum_magnitude"] = np.linalg.norm(spins, axis=0) * CUBE * 0.75**3
+    for name, values in expected.items():
+        volume = from_yt(run, ("gas", name), periodic=periodic, field_parameters={"center": centre})
+        np.testing.assert_allclose(in_pieces(volume), values, rtol=1e-6)
+
+
+def test_a_forgotten_field_parameter_is_named_and_can_then_be_given():
+    run, field = mesh(NESTED), ("index", "virial_radius_fraction")
+    with pytest.raises(BadVolume, match=r"virial_radius'.*field_parameters"):
+        in_pieces(from_yt(run, field, 0))
+    volume = from_yt(run, field, 0, field_parameters={"virial_radius": run.quan(2, "cm")})
+    np.testing.assert_allclose(in_pieces(volume), in_pieces(from_yt(run, ("index", "radius"), 0)) / 2, rtol=1e-6)
 
 
 def test_the_periodic_axes_are_those_that_the_box_spans():

@@ -12,6 +12,7 @@ import numpy as np
 from unyt.dimensions import length, mass, time
 from yt.data_objects.construction_data_containers import YTSmoothedCoveringGrid
 from yt.fields.field_detector import FieldDetector
+from yt.fields.field_exceptions import NeedsParameter
 from yt.utilities.exceptions import YTFieldNotFound
 
 from ..errors import BadVolume
@@ -26,12 +27,13 @@ _AMOUNTS = {length**3} | {
 }
 _VOLUMES = {("index", "cell_volume"), ("index", "volume")}
 _WIDTHS = {("index", "dx"), ("index", "dy"), ("index", "dz")}
-# All that yt works out from a cell's offset from the centre comes from these.
+# All that yt works out from a cell's offset from the centre comes from these, or from the spins, which it never wraps.
 _OFFSETS = [
     ("index", "radius"),
     *(("index", f"spherical_{name}") for name in ("radius", "theta", "phi")),
     *(("index", f"cylindrical_{name}") for name in ("radius", "theta", "z")),
 ]
+_SPINS = [("gas", f"specific_angular_momentum_{axis}") for axis in "xyz"]
 _BY_HAND = "Upload the fields that it comes from, work it out from their client.voxels(), and upload that array."
 
 
@@ -46,6 +48,19 @@ class _View:
 
     def __getitem__(self, field: Any) -> Any:
         return self._seen[field]
+
+
+class _NearestImages(_View):
+    """Cells that seem to lie at their nearest to the centre, along the periodic axes."""
+
+    def __getitem__(self, field: Any) -> Any:
+        values = self._seen[field]
+        for axis in np.flatnonzero(self.is_periodic):
+            if field in (("index", "xyz"[axis]), ("gas", "xyz"[axis])):
+                period = self.ds.domain_width[axis]
+                turns = ((values - self.get_field_parameter("center")[axis]) / period).to_value("")
+                return values - np.rint(turns) * period
+        return values
 
 
 class _KeptGrids:
@@ -110,6 +125,7 @@ class Field:
         )
         is_mended = mesh.geometry == "cartesian" and not is_wrapped_rightly
         self._mended_offsets = [name for name in _OFFSETS if is_mended and name in self._inputs]
+        self._mended_offsets += [name for name in _SPINS if mesh.is_periodic.any() and name in self._inputs]
         is_padded_by_yt = not mesh.grids or (dataset.dimensionality < 3 and all(dataset.periodicity))
         self._is_padded_here = bool(self.reach) and mesh.geometry == "cartesian" and not is_padded_by_yt
         if self.reach and self.is_on_mesh and mesh.geometry == "cartesian":
@@ -189,7 +205,9 @@ class Field:
         )
         for name in self._mended_offsets:
             info = self._inputs[name]
-            if name == ("index", "radius"):  # It is right wherever the domain begins.
+            if name in _SPINS:
+                view: _View = _NearestImages(cells, is_periodic=self.mesh.is_periodic)
+            elif name == ("index", "radius"):  # It is right wherever the domain begins.
                 view = _View(cells, ds=_View(dataset, periodicity=at_zero.periodicity))
             else:
                 view = _View(cells, ds=at_zero)
@@ -197,7 +215,10 @@ class Field:
             cells.field_data[name] = (
                 offsets.to(info.units) if hasattr(offsets, "units") else dataset.arr(offsets, info.units)
             )
-        return np.asarray(cells[self.name].astype(np.float64).to_value(self.units))
+        try:
+            return np.asarray(cells[self.name].astype(np.float64).to_value(self.units))
+        except NeedsParameter as error:
+            raise BadVolume(f"it needs {error.missing_parameters} among from_yt's field_parameters") from error
 
     def _known(self, values: Floats, cells: Any, sizes: Indices) -> Floats:
         for axis in np.flatnonzero(self.mesh.is_resolved & ~self.mesh.is_periodic) if self.reach else ():
@@ -217,6 +238,7 @@ def _borrowed(grid: Any, parameters: Mapping[str, Any]) -> Iterator[None]:
         yield
     finally:
         grid.field_parameters, grid.field_data = before
+        grid._locked = False  # After an error yt leaves it locked, and no field could be read from it again.
 
 
 class _PaddedGrid(YTSmoothedCoveringGrid):  # type: ignore[misc]

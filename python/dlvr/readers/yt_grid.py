@@ -212,9 +212,8 @@ def from_yt(
             found.comoving_place = grid.place_in(_COMOVING_UNITS)
     found.units, found.time, found.time_units = str(source.units), mesh.time, mesh.units.time
     found.cure_of_other_grid = (
-        "Give from_yt the same level= or side=, and the same length_units=, for every output. A cosmological run "
-        'needs comoving units, such as "Mpccm".'
-    )
+        "Give from_yt the same level= or side=, and the same length_units=, for every output."
+    ) + ' A cosmological run needs comoving ones from its first output on, such as "Mpccm".' * mesh.is_cosmological
     fluid, found.field = source.name
     found.group = "gas" if mesh.dataset.field_info.field_aliases.get(("gas", found.field)) == source.name else fluid
     return Volume(found, **place)
