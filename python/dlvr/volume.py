@@ -29,7 +29,7 @@ _PIECE_SHAPE = (64, 128, 512)
 
 _INCOMPLETE = (
     "it is incomplete: part of its array was never written, or not copied. {} If it is meant to be so, give --sparse, "
-    "or sparse=True."
+    "or sparse=True to dlvr.open_volume or dlvr.Volume."
 )
 _WRONG_CHECKSUM = (
     "it does not match its checksum, DATASUM. Copy it again. If its values were changed on purpose and saved with the "

@@ -128,7 +128,7 @@ def test_zeros_that_a_file_stores_are_values(write, kind):
 )
 def test_what_was_never_written_needs_the_users_word(write, values, planes):
     require_holes()
-    with pytest.raises(BadVolume, match=r"incomplete.*--sparse"):
+    with pytest.raises(BadVolume, match=r"incomplete.*--sparse.*to dlvr.open_volume"):
         whole(open_volume(path := write(values, planes)))
     unwritten = np.nan if write is chunked_hdf5 else 0
     np.testing.assert_array_equal(
