@@ -4,6 +4,7 @@ import { Axis } from "./axis.js";
 import { button, byId, canvas, freshPen, input, make } from "./dom.js";
 import {
   clamp,
+  digitsOfDeviation,
   digitsWithin,
   formatAmong,
   formatCount,
@@ -13,7 +14,7 @@ import {
   withUnit,
 } from "./numbers.js";
 import { formatCoordinate } from "./plane.js";
-import { Reduction, expression, selectionOf, unitOf } from "./reduction.js";
+import { Reduction, expression, selectionOf } from "./reduction.js";
 
 /**
  * @typedef {object} Statistics
@@ -25,6 +26,7 @@ import { Reduction, expression, selectionOf, unitOf } from "./reduction.js";
  * @property {number} mean
  * @property {number} std
  * @property {number} integral
+ * @property {string} integral_units
  * @property {number[]} min_at
  * @property {number[]} max_at
  */
@@ -103,14 +105,13 @@ export class Measure {
     const voxel = (/** @type {number} */ value) => withUnit(formatVoxel(value, std), units);
     const place = (/** @type {number[]} */ point) =>
       withUnit(point.map((_, axis) => formatCoordinate(dataset, point, axis)).join(", "), length_units);
-    const cubed = length_units && (/^\p{L}+$/u.test(length_units) ? `${length_units}³` : `(${length_units})³`);
     const rows = [["Voxels", formatCount(count)]];
     if (count > 0) {
       const digits = digitsWithin(mean, std);
       rows.push(
         ["Mean", min === max ? voxel(min) : withUnit(formatValue(mean, digits), units)],
-        ["Std. dev.", withUnit(formatValue(std, digitsWithin(std, Infinity)), units)],
-        ["Integral", withUnit(formatValue(integral, digits), unitOf(units, cubed))],
+        ["Std. dev.", withUnit(formatValue(std, digitsOfDeviation(std, mean)), units)],
+        ["Integral", withUnit(formatValue(integral, digits), statistics.integral_units)],
         ["Lowest", `${voxel(min)} at ${place(min_at)}`],
         ["Highest", `${voxel(max)} at ${place(max_at)}`],
       );

@@ -38,6 +38,10 @@ export function exactDigits(/** @type {number} */ value) {
 export const digitsWithin = (value, spread) =>
   spread > 0 ? clamp(digitsFor(value, value + spread), USUAL_DIGITS, SURE_DIGITS) : FLOAT32_DIGITS;
 
+/** A standard deviation is good to about 1e-7 of the mean, so a small one has few digits. */
+export const digitsOfDeviation = (/** @type {number} */ std, /** @type {number} */ mean) =>
+  clamp(USUAL_DIGITS + 1 + Math.floor(Math.log10(std / Math.abs(mean) || 1)), 1, USUAL_DIGITS);
+
 /**
  * No two stored values read alike. An expression's or a projection's have more digits than are worth showing.
  * @param {number} value @param {number} spread As for `digitsWithin`.

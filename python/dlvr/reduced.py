@@ -44,6 +44,7 @@ class _Moments(Reduced):
     mean: Any
     std: Any
     integral: Any  # Of the value, times any weight, over the volume.
+    integral_units: str  # Empty if a part of them is not known.
 
 
 @dataclass(frozen=True, eq=False)
@@ -140,7 +141,7 @@ def _edges_around(centres: Any) -> Any:
 
 def from_answers(kind: type[_Result], answers: list[Json], is_series: bool) -> _Result:
     def read(key: str) -> Any:
-        if key in ("dataset", "level", "voxel_volume"):
+        if key in ("dataset", "level", "voxel_volume", "integral_units"):
             return answers[0][key]
         found = [answer.get(key, answer["count"]) if key == "weight" else answer[key] for answer in answers]
         if key == "missing_blocks":

@@ -256,6 +256,17 @@ def test_quantities_are_converted_and_figures_are_labelled(client):
     in_time.savefig(io.BytesIO())
 
 
+def test_an_integral_comes_with_its_units(cluster, client):
+    """Proper densities on comoving lengths have an integral that is no mass."""
+    client.upload("expanding", np.ones((2, 2, 2)), progress=False, units="g/cm**3", length_units="Mpccm/h")
+    units = "g/cm**3 \N{MULTIPLICATION SIGN} (Mpccm/h)³"
+    assert client.statistics("expanding").integral_units == units
+    assert units in cluster.run("statistics", "--dataset", "expanding").stderr
+    weighted = client.profile("density", weight="heat", timesteps="all")
+    assert weighted.integral_units.split(" \N{MULTIPLICATION SIGN} ") == ["g/cm**3", "g/cm**3", "cm³"]
+    assert client.statistics("density", weight="2 * heat").integral_units == ""
+
+
 def test_the_commands_print_the_same_numbers(cluster, client):
     def table(*arguments):
         return np.genfromtxt(io.StringIO(cluster.run(*arguments).stdout), names=True)

@@ -126,6 +126,7 @@ def test_close_values_are_told_apart_everywhere(browser, cluster):
     rows = {name: float(text.split()[0].replace(",", "")) for name, text in measured(page).items()}
     assert np.float32(rows["Lowest"]) == close.min() and np.float32(rows["Highest"]) == close.max()
     assert [rows["Mean"], rows["Integral"] / close.size] == pytest.approx([close.mean(dtype=float)] * 2, abs=1e-3)
+    assert rows["Std. dev."] == round(close.std(dtype=float), 1)
     ActionChains(page.driver, duration=0).move_to_element(page["measured-bars"]).perform()
     low, _, high, *_ = page["measured-bars"].get_attribute("title").replace(":", "").split()
     assert 1e6 < float(low) < float(high) < 1e6 + 0.44

@@ -351,6 +351,8 @@ class Reducer {
       json["units"][input->description.name] = input->description.units;
       json["input_ids"][input->description.name] = id_text(input->id);
     }
+    if (json.contains("integral"))
+      json["integral_units"] = integral_units(request_, json["units"], dataset.length_units);
     return dump(json) + '\n';
   }
 

@@ -1,5 +1,7 @@
 #include "gateway/reduce/result.h"
 
+#include <fmt/ranges.h>
+
 #include "common/protocol/convert.h"
 
 namespace dlvr {
@@ -74,6 +76,14 @@ Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, 
   json["min_at"] = place_of(geometry, level, totals.lowest);
   json["max_at"] = place_of(geometry, level, totals.highest);
   return json;
+}
+
+std::string integral_units(const ReductionRequest& request, const Json& units, const std::string& length_units) {
+  std::vector<std::string> factors{units.at(request.fields[0])};
+  if (request.reduction.has_weight()) factors.push_back(units.at(request.fields[request.reduction.weight()]));
+  if (length_units.empty() || std::ranges::count(factors, "")) return "";
+  const bool is_word = length_units.find_first_of(" */.^-0123456789") == std::string::npos;
+  return fmt::format("{} × {}³", fmt::join(factors, " × "), is_word ? length_units : '(' + length_units + ')');
 }
 
 }  // namespace dlvr

@@ -9,4 +9,7 @@ namespace dlvr {
 Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, const Totals& totals,
              const Magnification& magnified);
 
+// The product of those of the values, of any weight and of a volume. Empty unless all are known. `units` is by field.
+std::string integral_units(const ReductionRequest& request, const Json& units, const std::string& length_units);
+
 }  // namespace dlvr

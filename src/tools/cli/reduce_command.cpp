@@ -151,7 +151,10 @@ void call(const ReduceOptions& options, const Json& request, const std::function
 void run(const ReduceOptions& options, const char* kind) {
   bool has_heading = false;
   call(options, options.request(kind), [&](const Json& result) {
-    options.json ? fmt::print("{}\n", dump(result)) : print_rows(result, {}, has_heading);
+    if (options.json) return fmt::print("{}\n", dump(result));
+    if (const std::string units = result.value("integral_units", ""); !has_heading && !units.empty())
+      fmt::print(stderr, "The integral is in {}.\n", units);
+    print_rows(result, {}, has_heading);
   });
 }
 
