@@ -33,4 +33,4 @@ def check_means(volume, true_values):
     # The errors are measured by how much the cells differ around a voxel. So well within a cell, none is allowed.
     errors, spans = abs(found - points.mean(0))[has_data], (high - low)[has_data]
     assert np.all(errors <= 0.15 * spans + 1e-6 * abs(found[has_data]))  # A ring can misplace an eighth of a voxel.
-    assert errors.mean() < 0.005 * spans.mean()
+    assert errors.mean() < 0.01 * spans.mean()

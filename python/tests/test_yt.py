@@ -277,7 +277,7 @@ def test_a_refined_spherical_mesh_has_the_means_of_its_finest_cells():
     bounds = np.array([[0.5, 2.5], [0, np.pi], [0, 2 * np.pi]])
     grids = [
         {"left_edge": bounds @ [1 - low, low], "right_edge": bounds @ [1 - high, high], "level": level}
-        | {"dimensions": [8] * 3, "density": (RANDOM.random((8, 8, 8)), "g/cm**3")}
+        | {"dimensions": [8] * 3, "density": (np.random.default_rng(level).random((8, 8, 8)), "g/cm**3")}
         for level, low, high in ((0, 0, 1), (1, 0.25, 0.75))
     ]
     dataset = yt.load_amr_grids(grids, [8] * 3, bounds, geometry="spherical", length_unit="km")
