@@ -12,6 +12,7 @@ docs/internals/benchmarking.md explains the tables, and how to make them on sepa
 from __future__ import annotations
 
 import argparse
+import sys
 from pathlib import Path
 
 from timings import machines
@@ -54,6 +55,12 @@ def main() -> None:
     watch.add_argument("--disk", default="sda")
     watch.add_argument("--cold", type=Path, help="also drop this folder's files from the page cache each second")
     watch.set_defaults(act=lambda a: machines.watch(a.node, a.device, a.disk, a.cold))
+
+    timed = commands.add_parser("timed", help="run a loader, or a wait for the regions, and log how long it took")
+    timed.add_argument("node")
+    timed.add_argument("phase", choices=["loader", "regions"])
+    timed.add_argument("command", nargs=argparse.REMAINDER)
+    timed.set_defaults(act=lambda a: sys.exit(machines.run_timed(a.node, a.phase, a.command)))
 
     arguments = parser.parse_args()
     arguments.act(arguments)

@@ -5,13 +5,13 @@ from __future__ import annotations
 import ctypes
 import json
 import os
-import random
 import shutil
 import subprocess
 import time
 from pathlib import Path
 from typing import Any
 
+from list_hosts import slowdowns
 from machine import Machine, run
 from wires import Wires
 
@@ -40,10 +40,9 @@ class Deployment:
         lines += [
             self.enlist(machine, "catalog", f"cat{n}") for n, machine in enumerate(self.gateways[:CATALOG_MEMBERS])
         ]
-        least, most = SLOWDOWNS
-        ranks = random.Random(1).sample(range(len(self.holders)), len(self.holders))
-        for n, (machine, rank) in enumerate(zip(self.holders, ranks, strict=True)):
-            slowdown = least * (most / least) ** ((rank + 0.5) / len(ranks))
+        for n, (machine, slowdown) in enumerate(
+            zip(self.holders, slowdowns(len(self.holders), *SLOWDOWNS), strict=True)
+        ):
             lines.append(self.enlist(machine, "holder", f"h{n}") + f" injected.slowdown={slowdown}")
         hosts = self.root / "hosts.txt"
         hosts.write_text("\n".join(lines))

@@ -35,6 +35,7 @@ def main() -> int:
     parser.add_argument("config", type=Path)
     parser.add_argument("--slow", type=float, default=30 / 600, help="the share of the time that it is a straggler")
     parser.add_argument("--down", type=float, default=1 / 600, help="the share of the time that it is dead")
+    parser.add_argument("--calm", action="store_true", help="make no trouble until SIGUSR1, as while data is loaded")
     arguments = parser.parse_args()
     config = tomllib.loads(arguments.config.read_text())
     dice = random.Random(config["name"])
@@ -45,6 +46,9 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     holder = subprocess.Popen(command)
     try:
+        if arguments.calm:
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+            signal.sigwaitinfo([signal.SIGUSR1])
         while True:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 return holder.wait(dice.expovariate(1 / mean_well_s))

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import os
+import subprocess
+import sys
 import time
 from collections import Counter
 from pathlib import Path
@@ -38,6 +40,15 @@ def drop_from_page_cache(folder: Path) -> None:
         for name in names:
             with contextlib.suppress(FileNotFoundError), Path(parent, name).open("rb", buffering=0) as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def run_timed(node: str, phase: str, command: list[str]) -> int:
+    began = time.time()
+    status = subprocess.run(command, stdout=sys.stderr, check=False).returncode
+    took, used = time.time() - began, os.times()
+    cpu = used.children_user + used.children_system
+    print(make_line(time.time(), phase, took=f"{took:.1f}", cpu=f"{cpu:.1f}", status=status).text(node))
+    return status
 
 
 def watch(node: str, device: str, disk: str, cold: Path | None) -> None:
