@@ -19,6 +19,7 @@ from timings import machines
 from timings.frame_tables import FrameTables, Hardware
 from timings.holder_log import digest
 from timings.lines import read_log
+from timings.load_tables import LoadTables
 from timings.run import Run
 
 
@@ -44,6 +45,11 @@ def main() -> None:
     frames.add_argument("--holder-mbit", type=float, default=100)
     frames.add_argument("--gateway-mbit", type=float, default=1000)
     frames.set_defaults(act=print_frames)
+
+    load = commands.add_parser("load", help="the tables of a load, from the lines of `watch` and `timed`")
+    load.add_argument("--logs", nargs="+", type=Path, required=True)
+    load.add_argument("--holder-mbit", type=float, default=100)
+    load.set_defaults(act=lambda a: print(LoadTables(a.logs, a.holder_mbit).text()))
 
     shorten = commands.add_parser("digest", help="print a holder's log in a much shorter form, which serves as well")
     shorten.add_argument("log", type=Path)

@@ -12,6 +12,7 @@ from .run import DECLINED, Frame, Order, Run
 from .tails import COMPUTING, Finish, finishes_of, first_nine_tenths, spent_until_nine_tenths, why_last
 
 POOR_DB = 30
+UNSEEN_ERROR = 0.5
 SPENT_ON = {
     "march": "computing: rays and packing",
     "decode": "computing: decoding voxels",
@@ -59,6 +60,13 @@ def phases_of(frame: Frame) -> dict[str, float]:
     return {name: 1000 * (end - begin) for (name, end), begin in zip(marks.items(), begins, strict=False)}
 
 
+def what_was_shown(frame: Frame) -> str:
+    taken = frame.kept[-1].taken
+    if taken.fields["pass"] == "0":
+        return "the sketch: " + ("no pass was worth its price" if len(frame.passes) == 1 else "its passes were lost")
+    return "a pass, " + ("with coarser backups" if taken.number("added_error") > UNSEEN_ERROR else "as planned")
+
+
 def whole_ms(frame: Frame) -> float:
     return float(frame.request["pictures_ms"][-1] - frame.request["sent_ms"])
 
@@ -79,7 +87,8 @@ class FrameTables:
         self.span_s = run.end - run.begin
 
     def text(self) -> str:
-        parts = self.result, self.limit, self.phases, self.tails, self.spending, self.causes, self.fleet, self.work
+        parts = [self.result, self.shown, self.limit, self.phases, self.tails, self.spending, self.causes]
+        parts += [self.fleet, self.work]
         return "\n".join(part() for part in parts)
 
     def result(self) -> str:
@@ -92,13 +101,21 @@ class FrameTables:
             "holders, and the whole cores that they amount to": f"{len(self.slowdowns)}, {figure(self.cores)}",
             "requests; settled; traced to the end": f"{outcomes.total():,}; {len(qualities):,}; {len(self.frames):,}",
             "late; refused; lost": f"{outcomes['late']}; {outcomes['refused']}; {outcomes['lost']}",
+            "sent on to a second gateway": str(sum(request.get("gateways", 0) > 1 for request in self.run.requests)),
             "headline, dB": f"{mean(qualities[: math.ceil(len(qualities) / 20)]):.1f}",
+            "that, of the frames that were traced": f"{mean(f.request['quality_db'] for f in self.worst):.1f}",
             "median, dB": f"{percentile(qualities, 50):.1f}",
             f"frames under {POOR_DB} dB": share(sum(quality < POOR_DB for quality in qualities), len(qualities)),
             "holders' processor time for a settled frame, ms": 1000 * holders_s / len(qualities),
             "gateways' processor time for a settled frame, ms": 1000 * gateways_s / len(qualities),
         }
         return table(["result", ""], rows.items())
+
+    def shown(self) -> str:
+        poor = [frame for frame in self.frames if frame.request["quality_db"] < POOR_DB]
+        columns = [Counter(map(what_was_shown, frames)) for frames in (self.frames, poor)]
+        rows = [[name, *(share(column[name], column.total()) for column in columns)] for name in sorted(columns[0])]
+        return table(["what was shown", "all frames", f"those under {POOR_DB} dB"], rows)
 
     def spread(self, name: str, of: Callable[[Frame], float]) -> list[object]:
         values = [of(frame) for frame in self.frames]
@@ -188,7 +205,7 @@ class FrameTables:
         def busy(holder: str, key: str) -> float:
             lines = self.seconds[holder]
             slowed = [line.number("slowdown") * line.number("straggling") if key == "cpu" else 1 for line in lines]
-            used = sum(line.number(key) * factor for line, factor in zip(lines, slowed, strict=True))
+            used = sum(min(x.number(key) * factor, x.number("took")) for x, factor in zip(lines, slowed, strict=True))
             return 100 * used / sum(line.number("took") for line in lines)
 
         ranked = sorted(self.slowdowns, key=self.slowdowns.__getitem__)

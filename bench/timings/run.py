@@ -82,9 +82,10 @@ class Frame:
         return self.passes.get(int(picture.taken.fields["pass"]), [])
 
     def is_whole(self) -> bool:
-        """Whether it is settled, and ended in a picture of its own."""
+        """Whether it is settled, went to one gateway, and ended in a picture of its own."""
         has_ended = any(line.fields["final"] == "1" for line in self.steps["leave"]) and self.request["pictures_ms"]
-        return bool(self.request["settled"] and has_ended and self.kept and self.orders_of(self.kept[-1]))
+        is_simple = self.request["settled"] and self.request["gateways"] == 1
+        return bool(is_simple and has_ended and self.kept and self.orders_of(self.kept[-1]))
 
 
 class Run:
@@ -115,6 +116,7 @@ class Run:
         if line.word == "request":
             request = self._request_of.get((int(line.fields["seq"]), line.number("eye")))
             if request:
+                request["gateways"] = request.get("gateways", 0) + 1
                 self._frames[node, line.fields["frame"]] = Frame(line.at - line.number("age"), request)
         elif line.word == "served" or "frame" not in line.fields:
             self._others[line.word][node].append(line)
