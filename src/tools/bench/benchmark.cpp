@@ -91,12 +91,15 @@ Json run_benchmark(const Benchmark& benchmark, const Access& access, const Datas
 
   const std::map<std::string, uint64_t> copies_before = copies_by_holder(access);
   Spool spool;
+  std::optional<ProcessorWatch> processors;
+  if (!benchmark.cluster_dir.empty()) processors.emplace(benchmark.cluster_dir);
   const Time start = Clock::now() + kHeadStart;
   auto troubling = std::async(std::launch::async, [&] {
     if (injector) injector->run(start);
   });
   auto flooding = std::async(std::launch::async, [&] { return replay_flood(access, flood, start, spool); });
   const std::vector<StreamLog> logs = replay(access, plan, start, spool), flood_logs = flooding.get();
+  const std::optional<ProcessorTimes> used = processors ? std::optional(processors->stop()) : std::nullopt;
   troubling.get();
 
   JudgeOptions judging = benchmark.judging;
@@ -120,6 +123,7 @@ Json run_benchmark(const Benchmark& benchmark, const Access& access, const Datas
   const std::vector<Verdict> verdicts = judge(plan, logs, spool, judging, found);
   if (!benchmark.log_file.empty()) write_output(benchmark.log_file, request_log(plan, verdicts));
   Json figures = figures_of(plan, verdicts);
+  if (used) figures["processor_ms_per_frame"] = per_frame_ms(*used, figures.at("settled"));
   judging.streams_may_be_refused = true;  // Its streams past the limit are turned away.
   if (!flood.empty()) figures["flood"] = figures_of(flood, judge(flood, flood_logs, spool, judging, found));
   figures["location_checks_skipped"] = location_checks_skipped.load();

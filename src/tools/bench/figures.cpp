@@ -10,6 +10,7 @@ namespace dlvr {
 namespace {
 
 constexpr size_t kShortestDrag = 3;
+constexpr double kPoorDecibels = 30;
 
 const std::map<Outcome, const char*> kOutcomeNames = {{Outcome::final_frame, "final"},
                                                       {Outcome::refused, "refused"},
@@ -72,6 +73,7 @@ Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdi
           {"first_picture_ms", percentiles(first_picture, {50, 95, 100})},
           {"final_frame_ms", percentiles(final_frame, {50, 95, 100})},
           {"quality_db", percentiles(quality, {5, 50})},
+          {"poor_share", poor_share(quality)},
           {"headline_db", mean_of_worst_twentieth(quality)}};
 }
 
@@ -86,6 +88,16 @@ std::string listing(const Json& numbers, int decimals, double scale = 1) {
 }
 
 }  // namespace
+
+double poor_share(std::span<const double> qualities_db) {
+  const auto is_poor = [](double quality) { return quality < kPoorDecibels; };
+  return std::ranges::count_if(qualities_db, is_poor) / std::max<double>(qualities_db.size(), 1);
+}
+
+Json per_frame_ms(const ProcessorTimes& used, double settled_frames) {
+  const double factor = 1000 / std::max(settled_frames, 1.0);
+  return {{"holders", factor * used.holders_s}, {"gateways", factor * used.gateways_s}};
+}
 
 std::vector<double> drag_gaps(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
   std::map<int, std::vector<const Verdict*>> drag_of_user;
@@ -132,9 +144,12 @@ std::string figures_text(const Json& figures) {
       {"rays % of pixels", listing(figures.at("ray_share"), 1, 100)},
       {"blocks excused %", fmt::format("{:.2f}", 100 * number("excused_share"))},
       {"quality dB", listing(figures.at("quality_db"), 1)},
+      {"under 30 dB %", fmt::format("{:.1f}", 100 * number("poor_share"))},
       {"headline dB", fmt::format("{:.2f} (the mean of the worst 5% of settled requests)", number("headline_db"))}};
   std::string text;
   for (const auto& [name, line] : lines) text += fmt::format("{:<19}{}\n", name, line);
+  if (figures.contains("processor_ms_per_frame"))
+    text += fmt::format("{:<19}{}\n", "core-ms a frame", listing(figures.at("processor_ms_per_frame"), 0));
   if (const uint64_t skipped = figures.value("location_checks_skipped", uint64_t{0})) {
     text += fmt::format("{:<19}{} (whether blamed holders had the block: copies had moved, or were not found)\n",
                         "checks skipped", skipped);

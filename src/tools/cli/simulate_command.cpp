@@ -83,9 +83,11 @@ const Command kSimulate(Topic::checking, [](CLI::App& program) {
   command.add_option("--region-copies", scenario.region_copies)->capture_default_str();
   add("--holders", scenario.holders, "One in twenty is a straggler", 6, 60'000);
   add("--gateways", scenario.gateways, "", 1, 1000);
+  add("--gateway-cores", scenario.gateway_cores, "For ranking and composing", 1, 1000);
   command.add_option("--slowdown", options->slowdown, "As for dlvr up (default: 12:120)")->delimiter(':');
   add("--core-effort", scenario.core_effort_per_s, "What one core draws in a second", 1e6, 1e11);
   add("--disk-mb-per-s", scenario.disk_mb_per_s, "", 1, 1e6);
+  add("--seek-ms", scenario.seek_ms, "About 8 for a spinning disk", 0, 1000);
   add("--cache-mb", scenario.cache_mb, "", 0, 1e6);
   add("--link-mbit", scenario.link_mbit, "", 1, 1e6);
   add("--gateway-mbit", scenario.gateway_mbit, "", 1, 1e6);

@@ -16,9 +16,10 @@ struct Scenario {
   std::string region_copies = "3,10,110";
 
   int holders = 600, gateways = 6, groups = 6;
+  int gateway_cores = 8;  // Beside its loop's.
   double core_effort_per_s = 4.5e8;
   double least_slowdown = 12, most_slowdown = 120;
-  double disk_mb_per_s = 5000;
+  double disk_mb_per_s = 5000, seek_ms = 0;
   double cache_mb = 100;
   double link_mbit = 100, gateway_mbit = 1000, round_trip_ms = 40;
   double flattery = 1;  // By which a probe overrates a gateway's link.

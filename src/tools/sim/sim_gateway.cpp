@@ -13,7 +13,11 @@ namespace dlvr {
 namespace {
 
 // Measured on real gateways.
-constexpr double kRankSecondsPerBlock = 4e-7, kComposeSecondsPerPixel = 15e-9, kComposeSecondsPerByte = 1e-9;
+constexpr double kRankSecondsPerBlock = 4e-7, kComposeSecondsPerPixel = 60e-9, kComposeSecondsPerByte = 4e-9;
+// Of the loop. A frame's share of a tick includes its planning.
+constexpr double kLoadSeconds = 32e-6, kOrderSeconds = 70e-6, kResultSeconds = 40e-6, kResultSecondsPerByte = 1e-9;
+constexpr double kSketchSeconds = 2e-3, kTickSecondsPerFrame = 50e-6;
+constexpr Duration kLoopMeasureInterval = std::chrono::milliseconds(100);
 constexpr double kSketchBytesPerPixel = 0.45, kPngBytesPerPixel = 0.75, kOrderBytes = 250, kTaskBytes = 120;
 
 constexpr Rank kUnlisted = ~Rank{0};
@@ -39,9 +43,15 @@ SimGateway::SimGateway(SimWorld& world, int index, std::deque<SimHolder>& holder
 }
 
 void SimGateway::tick() {
-  scheduler_.tick(world_.timeline.now());
+  const Time now = world_.timeline.now();
+  if (now >= loop_measured_ + kLoopMeasureInterval) {
+    scheduler_.fleet().loop.note_busy(loop_s() - std::exchange(loop_measured_s_, loop_s()));
+    loop_measured_ = now;
+  }
+  scheduler_.tick(now);
   std::erase_if(truths_, [this](const auto& entry) { return scheduler_.has_ended(entry.first); });
-  world_.timeline.after(to_seconds(Scheduler::kTick), [this] { tick(); });
+  world_.timeline.after(to_seconds(Scheduler::kTick),
+                        [this] { on_loop(kTickSecondsPerFrame * scheduler_.frame_count(), [this] { tick(); }); });
 }
 
 void SimGateway::connected(HolderId holder) {
@@ -59,21 +69,24 @@ void SimGateway::set_standing(HolderId holder, Standing standing) {
 }
 
 void SimGateway::note_load(HolderId holder, const HolderLoad& load) {
+  loop_.use(kLoadSeconds);
   scheduler_.fleet().note_load(holder, load, world_.timeline.now());
 }
 
 void SimGateway::take(HolderId holder, const HolderLoad& load, TaskResult result, Duration delay) {
   bytes_in_ += result.packed.size();
   const double bytes = result.packed.size();
-  in_.carry(&holders_[holder], bytes,
-            [this, holder, load, due = world_.timeline.now() - delay, result = std::move(result)]() mutable {
-              note_load(holder, load);
-              const Time now = world_.timeline.now();
-              scheduler_.fleet().link.note_bytes(result.packed.size(), now);
-              scheduler_.fleet().link.note_queue(holder, now - due, now);
-              scheduler_.fleet().link.note_answer(holder, result.packed.size(), now - due, now);
-              scheduler_.take(holder, std::move(result), now);
-            });
+  auto handle = [this, holder, load, due = world_.timeline.now() - delay, result = std::move(result)]() mutable {
+    const Time now = world_.timeline.now();
+    scheduler_.fleet().note_load(holder, load, now);
+    scheduler_.fleet().link.note_bytes(result.packed.size(), now);
+    scheduler_.fleet().link.note_queue(holder, now - due, now);
+    scheduler_.fleet().link.note_answer(holder, result.packed.size(), now - due, now);
+    scheduler_.take(holder, std::move(result), now);
+  };
+  in_.carry(&holders_[holder], bytes, [this, bytes, handle = std::move(handle)]() mutable {
+    on_loop(kResultSeconds + kResultSecondsPerByte * bytes, std::move(handle));
+  });
 }
 
 Expense SimGateway::expense(const Job& job) const {
@@ -101,20 +114,29 @@ Expense SimGateway::expense(const Job& job) const {
   return expense;
 }
 
+double SimGateway::share_seen(FrameId frame, BlockId block) const {
+  const auto truth = truths_.find(frame);
+  return truth == truths_.end() ? 1 : truth->second.ranked_view->ranking()[truth->second.rank_of[block]].seen;
+}
+
 void SimGateway::rank(FrameId frame, const View& view, const ReadyTimestep& timestep) {
   Truth& truth = truths_[frame];
   truth.ranked_view = std::make_shared<const RankedView>(*timestep.facts, view);
   truth.rank_of.assign(world_.geometry.block_count(), kUnlisted);
   for (Rank rank = 0; rank < truth.ranked_view->ranking().size(); ++rank)
     truth.rank_of[truth.ranked_view->ranking()[rank].id] = rank;
-  world_.timeline.after(
-      1e-3 + kRankSecondsPerBlock * world_.geometry.block_count(),
-      [this, frame, ranked_view = truth.ranked_view] { scheduler_.ranked(frame, ranked_view, world_.timeline.now()); });
+  const Time ranked = workers_.use(1e-3 + kRankSecondsPerBlock * world_.geometry.block_count());
+  world_.timeline.at(ranked, [this, frame, ranked_view = truth.ranked_view] {
+    on_loop(kSketchSeconds, [=, this] { scheduler_.ranked(frame, ranked_view, world_.timeline.now()); });
+  });
 }
 
 void SimGateway::send(HolderId holder, double bytes, std::function<void()> arrive) {
-  out_.carry(&holders_[holder], bytes, [this, holder, arrive = std::move(arrive)]() mutable {
+  auto travel = [this, holder, arrive = std::move(arrive)]() mutable {
     world_.timeline.after(world_.one_way_s(group(), world_.machines[holder].group), std::move(arrive));
+  };
+  on_loop(kOrderSeconds, [this, holder, bytes, travel = std::move(travel)]() mutable {
+    out_.carry(&holders_[holder], bytes, std::move(travel));
   });
 }
 
@@ -157,7 +179,9 @@ void SimGateway::compose(FrameId frame, Picture picture) {
   double seconds = 1e-3 + kComposeSecondsPerPixel * pixels;
   for (const PackedPart& part : picture.parts) seconds += kComposeSecondsPerByte * part.packed->size();
   const Png made{png.size(), [png](bool) { return png; }, truth.ranked_view->marks().back().error[grid][0]};
-  world_.timeline.after(seconds, [this, frame, made] { scheduler_.composed(frame, made, world_.timeline.now()); });
+  world_.timeline.at(workers_.use_all(seconds), [this, frame, made] {
+    on_loop(0, [=, this] { scheduler_.composed(frame, made, world_.timeline.now()); });
+  });
 }
 
 // Every stripe of every drawn block is in the picture once, from this view, at the manifest's level.

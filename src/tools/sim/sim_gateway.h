@@ -3,6 +3,7 @@
 #include "gateway/schedule/scheduler.h"
 #include "tools/sim/fair_link.h"
 #include "tools/sim/sim_holder.h"
+#include "tools/sim/sim_processor.h"
 
 namespace dlvr {
 
@@ -28,12 +29,21 @@ class SimGateway : private SchedulerHost {
   int group() const { return index_ % world_.scenario.groups; }
   FairLink& link_out() { return out_; }
   double bytes_in() const { return bytes_in_; }
+  double loop_s() const { return loop_.used_s(); }
+  double workers_s() const { return workers_.used_s(); }
+
+  // Happens once the loop has done what it has in hand, and these seconds of work.
+  void on_loop(double seconds, std::function<void()> action) {
+    world_.timeline.at(loop_.use(seconds), std::move(action));
+  }
 
   void connected(HolderId holder);
   void set_standing(HolderId holder, Standing standing);
   void note_load(HolderId holder, const HolderLoad& load);
   void take(HolderId holder, const HolderLoad& load, TaskResult result, Duration delay);
   Expense expense(const Job& job) const;
+  // Of a block's tiles, by the frame's view.
+  double share_seen(FrameId frame, BlockId block) const;
 
  private:
   struct Truth {
@@ -57,7 +67,9 @@ class SimGateway : private SchedulerHost {
   std::deque<SimHolder>& holders_;
   Scheduler scheduler_;
   FairLink in_, out_;
-  double bytes_in_ = 0;
+  SimProcessor loop_{world_.timeline, 1}, workers_{world_.timeline, world_.scenario.gateway_cores};
+  Time loop_measured_;
+  double loop_measured_s_ = 0, bytes_in_ = 0;
   std::map<FrameId, Truth> truths_;
 };
 

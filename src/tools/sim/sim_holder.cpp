@@ -10,8 +10,10 @@
 namespace dlvr {
 namespace {
 
-// Measured on real holders.
-constexpr double kCpuSecondsPerByteRead = 0.3e-9, kCpuSecondsPerByteDecoded = 0.25e-9, kThriftyShare = 0.7;
+// Measured on real holders: see journal/simulator-at-full-size.md.
+constexpr double kCpuSecondsPerByteDecoded = 0.54e-9, kThriftyShare = 0.7;
+// Drawing from a large brick takes this much more than the score expects, for each byte that was decoded.
+constexpr double kCpuSecondsPerLargeByteDrawn = 0.75e-9;
 // With warm caches. Holders that share a machine need four times this.
 constexpr double kTrueEffortPerTask = 25'000;
 
@@ -21,9 +23,6 @@ constexpr double kEffortSpread = 1.5;
 // The real timers of the holder and of the gateway's connections.
 constexpr double kHeartbeatSeconds = 0.28, kProbeSeconds = 1, kRedialSeconds = 0.5;
 constexpr double kQuietSeconds = 0.7, kFailedSeconds = 2;
-
-// Of a brick's floats, what a view reads as coded tiles.
-constexpr double kShareRead = 0.3;
 
 // Haze, which is nowhere clear, is far smoother than surfaces. Rays that will be enlarged are packed more finely.
 double bytes_per_pixel(const View& view) {
@@ -150,6 +149,19 @@ bool SimHolder::lacks(BlockId corner) {
   return lost;
 }
 
+// Each level's tiles are twice as wide as the last one's, so a surface meets twice the share of them.
+double SimHolder::share_needed(const Job& job, const BrickKey& key) const {
+  const Geometry& geometry = job.subject->geometry;
+  double blocks = 0;
+  for_each_brick(*job.subject, job.task, [&](size_t offset, const BrickKey& own, bool) {
+    if (own != key) return;
+    const BlockId block = geometry.block_id(job.task.blocks.at(offset));
+    blocks += std::min(gateways_[job.requester].share_seen(job.frame, block) * (1 << key.level), 1.0);
+  });
+  const int edge = key.region ? region_edge(geometry.block, key.region) : 1;
+  return blocks / geometry.cell_around(geometry.block_at(key.corner), edge).count();
+}
+
 // Returns the bytes that had to be decoded.
 double SimHolder::draw(Slice& slice) {
   const Job& job = *slice.job;
@@ -159,8 +171,13 @@ double SimHolder::draw(Slice& slice) {
   if (slice.failure) return 0;
   size_t decoded_bytes = 0;
   if (!job.workspace) {
-    slice.job->workspace = std::make_shared<Expense>(gateways_[job.requester].expense(job));
-    for (const Fetch& fetch : job.fetches) decoded_bytes += fetch.state.decoded_bytes;
+    Expense expense = gateways_[job.requester].expense(job);
+    for (const Fetch& fetch : job.fetches) {
+      decoded_bytes += fetch.state.decoded_bytes;
+      if (fetch.is_large())
+        expense.effort += fetch.state.decoded_bytes * kCpuSecondsPerLargeByteDrawn * world_.scenario.core_effort_per_s;
+    }
+    slice.job->workspace = std::make_shared<Expense>(expense);
   }
   const Expense& whole = *static_cast<Expense*>(job.workspace.get());
   const double part = static_cast<double>(std::popcount(slice.stripes)) / std::popcount(task.stripes);
@@ -180,17 +197,10 @@ double SimHolder::draw(Slice& slice) {
 
 ReadStep SimHolder::read() {
   ReadStep step = queue_.start_read();
-  const Fetch& fetch = *step.fetch;
-  if (lacks(fetch.key.corner)) step.failure = ResultKind::absent;
+  if (lacks(step.fetch->key.corner)) step.failure = ResultKind::absent;
   if (step.failure) return step;
-  const size_t coded_bytes = kShareRead * fetch.brick_bytes;
-  const size_t left = brick_cache_.find(fetch.key, BrickForm::coded) ? 0 : coded_bytes - fetch.bytes_read;
-  step.bytes = std::min(left, step.most_bytes);
-  step.state = {left - step.bytes, fetch.state.decoded_bytes};
-  step.wait_seconds = step.bytes * 1e-6 / world_.scenario.disk_mb_per_s;
-  step.effort = step.bytes * kCpuSecondsPerByteRead * world_.scenario.core_effort_per_s;
+  step.effort = disk_.read(step) * world_.scenario.core_effort_per_s;
   step.processor_seconds = step.effort / speed();
-  if (step.state.is_loaded()) brick_cache_.offer(fetch.key, BrickForm::coded, {nullptr, coded_bytes, fetch.is_large()});
   return step;
 }
 
@@ -225,6 +235,7 @@ void SimHolder::take_turn() {
 // Beside a turn it gets half of the processor, and the next turn makes up for that half.
 void SimHolder::take_read_step() {
   reading_ = read();
+  bytes_read_ += reading_->bytes;
   const double processor_s = reading_->processor_seconds;
   use_processor(processor_s);
   at(world_.timeline.now() + from_seconds(reading_->wait_seconds + processor_s * (drawing_ ? 2 : 1)), [this] {

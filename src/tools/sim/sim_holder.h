@@ -2,6 +2,7 @@
 
 #include "holder/queue/draw_queue.h"
 #include "holder/queue/load_news.h"
+#include "tools/sim/sim_disk.h"
 #include "tools/sim/world.h"
 
 namespace dlvr {
@@ -23,6 +24,7 @@ class SimHolder {
   void lose_copies() { lost_share_ = 0.3; }
 
   double busy_s() const { return busy_s_; }
+  double bytes_read() const { return bytes_read_; }
   const DrawTotals& totals() const { return queue_.totals(); }
 
  private:
@@ -32,6 +34,7 @@ class SimHolder {
   void tell_load();
   double speed() const;
   double slowdown() const { return world_.scenario.core_effort_per_s / speed(); }
+  double share_needed(const Job& job, const BrickKey& key) const;
   void warm(bool at_once);
   void beat();
   void work();
@@ -47,10 +50,11 @@ class SimHolder {
   const HolderId id_;
   std::deque<SimGateway>& gateways_;
   BrickCache brick_cache_;
-  DrawQueue queue_{1, brick_cache_};
+  SimDisk disk_{world_.scenario, brick_cache_, std::bind_front(&SimHolder::share_needed, this)};
+  DrawQueue queue_{1, brick_cache_, std::bind_front(&SimDisk::look_up, &disk_)};
   LoadNews news_;
   SimPipe in_, out_;
-  double further_ = 1, lost_share_ = 0, busy_s_ = 0;
+  double further_ = 1, lost_share_ = 0, busy_s_ = 0, bytes_read_ = 0;
   uint64_t life_ = 0;  // Odd while it runs.
   bool drawing_ = false;
   std::optional<ReadStep> reading_;

@@ -11,8 +11,8 @@ namespace {
 
 constexpr double kMostDecibels = 48, kLongestStallSeconds = 4;
 
-// The supernova's interesting values.
-constexpr double kLowValue = 0.02, kHighValue = 100;
+// The range that a gateway suggests for the supernova. With it, a seed gives the same requests as in `dlvr bench`.
+constexpr double kLowValue = 0.000528, kHighValue = 22;
 
 double percentile(std::vector<double> values, double percent) {
   std::ranges::sort(values);
@@ -127,6 +127,7 @@ class Simulation {
             {"served", latencies.size()},
             {"with_missing_blocks", holed},
             {"headline_db", std::reduce(qualities.begin(), qualities.begin() + worst) / worst},
+            {"poor_share", poor_share(qualities)},
             {"median_db", percentile(qualities, 50)},
             {"latency_p50_ms", percentile(latencies, 50)},
             {"latency_p99_ms", percentile(latencies, 99)},
@@ -139,19 +140,27 @@ class Simulation {
 
   Json fleet_figures() {
     double ordered = 1e-9, hedged = 0, bytes = 0, drawn = 1e-9, cancelled = 0, busy = 0, capacity = 0;
+    double loops_s = 0, workers_s = 0, read = 0;
     for (SimGateway& gateway : gateways_) {
       ordered += gateway.scheduler().totals().ordered;
       hedged += gateway.scheduler().totals().hedged;
       bytes += gateway.bytes_in();
+      loops_s += gateway.loop_s();
+      workers_s += gateway.workers_s();
     }
     for (size_t id = 0; id < holders_.size(); ++id) {
       drawn += holders_[id].totals().answered + holders_[id].totals().cancelled;
       cancelled += holders_[id].totals().cancelled;
       busy += holders_[id].busy_s() / world_.machines[id].slowdown;
+      read += holders_[id].bytes_read();
       capacity += world_.scenario.traffic.seconds / world_.machines[id].slowdown;
     }
     const double link_bytes = gateways_.size() * world_.scenario.gateway_mbit * 125e3 * world_.scenario.traffic.seconds;
-    return {{"hedged_share", hedged / ordered},
+    const double settled = std::ranges::count(plan_, true, &PlannedRequest::settled);
+    return {{"processor_ms_per_frame", per_frame_ms({busy, loops_s + workers_s}, settled)},
+            {"read_mb_per_frame", read / 1e6 / settled},
+            {"loops_busy_share", loops_s / gateways_.size() / world_.scenario.traffic.seconds},
+            {"hedged_share", hedged / ordered},
             {"cancelled_share", cancelled / drawn},
             {"holders_busy_share", busy / capacity},
             {"links_busy_share", bytes / link_bytes}};

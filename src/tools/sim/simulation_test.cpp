@@ -35,6 +35,28 @@ TEST(Simulation, ServesWholeFramesDespiteStragglersAndChurn) {
   EXPECT_LT(report.figures["hedged_share"], 0.05);
 }
 
+TEST(Simulation, SeeksCostDetailWhereBlocksAreLargeAndCold) {
+  Scenario scenario = small_cluster();
+  scenario.block = 256;
+  scenario.cache_mb = 25;
+  scenario.disk_mb_per_s = 150;
+  const Json without = simulate(scenario).figures;
+  scenario.seek_ms = 30;
+  const Json with = simulate(scenario).figures;
+  EXPECT_GT(without["read_mb_per_frame"], 50);
+  EXPECT_LT(with["read_mb_per_frame"], without["read_mb_per_frame"]);
+  EXPECT_LT(with["median_db"], without["median_db"]);
+}
+
+TEST(Simulation, AGatewaysLoopAndCoresTakeTime) {
+  Scenario scenario = small_cluster();
+  const Json usual = simulate(scenario).figures;
+  scenario.gateway_cores = 1;
+  EXPECT_GT(simulate(scenario).figures["first_picture_p50_ms"], usual["first_picture_p50_ms"].get<double>() + 5);
+  scenario.holders *= 4;
+  EXPECT_GT(simulate(scenario).figures["loops_busy_share"], 1.5 * usual["loops_busy_share"].get<double>());
+}
+
 Scenario overloaded_cluster() {
   Scenario scenario = small_cluster();
   scenario.least_slowdown = 20;

@@ -1,33 +1,16 @@
 #include "tools/sim/world.h"
 
 #include <cmath>
-#include <mutex>
 
-#include "common/base/machine.h"
-#include "common/base/parallel.h"
 #include "gateway/placement/placement.h"
 #include "gateway/placement/region_plan.h"
 #include "gateway/placement/region_tiers.h"
-#include "tools/source/synthetic.h"
+#include "tools/sim/summaries.h"
 
 namespace dlvr {
 namespace {
 
 Geometry cube_of(int grid, int block) { return {{grid * block, grid * block, grid * block}, block}; }
-
-const std::vector<Summary>& supernova_summaries(int grid, int block) {
-  static std::mutex mutex;
-  static std::map<std::pair<int, int>, std::vector<Summary>> made;
-  const std::scoped_lock lock(mutex);
-  std::vector<Summary>& summaries = made[{grid, block}];
-  if (!summaries.empty()) return summaries;
-  const Geometry geometry = cube_of(grid, block);
-  const Nova nova(geometry.shape, 0, 1);
-  summaries.resize(geometry.block_count());
-  for_each_in_parallel(summaries.size(), usable_cores(),
-                       [&](size_t id) { summaries[id] = summarize(geometry, id, read_levels(nova, geometry, id)); });
-  return summaries;
-}
 
 }  // namespace
 
@@ -52,8 +35,9 @@ const ReadyTimestep& SimWorld::timestep(uint32_t index) {
   last_layout_ = make_layout(cubes.grid(), candidates, last_layout_, scenario.traffic.seed + index);
   std::vector<Replicas> replicas(geometry.block_count());
   for (BlockId id = 0; id < replicas.size(); ++id) replicas[id] = last_layout_[cubes.of(id) % last_layout_.size()];
-  const auto facts = std::make_shared<const TimestepFacts>(key, geometry, std::vector<Fingerprint>(replicas.size()),
-                                                           supernova_summaries(scenario.grid, scenario.sample_block));
+  const auto facts =
+      std::make_shared<const TimestepFacts>(key, geometry, std::vector<Fingerprint>(replicas.size()),
+                                            supernova_summaries(scenario.grid, scenario.block, scenario.sample_block));
   add_regions(*facts);
   return timesteps_[index] = {facts, std::make_shared<const std::vector<Replicas>>(replicas)};
 }
