@@ -30,6 +30,8 @@ def print_frames(arguments: argparse.Namespace) -> None:
 
 def print_digest(arguments: argparse.Namespace) -> None:
     for node, lines in read_log(arguments.log).items():
+        if any(line.word == "gateway" for line in lines):
+            raise SystemExit(f"{node} is a gateway, whose log is needed whole.")
         for line in digest(lines):
             print(line.text(node))
 

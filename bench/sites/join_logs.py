@@ -33,6 +33,7 @@ def figures_of(requests: list[dict[str, Any]]) -> dict[str, Any]:
         "final_frame_ms": percentiles([r["pictures_ms"][-1] - r["sent_ms"] for r in finals], 50, 95, 100),
         "level_share": {name: round(n / max(sum(blocks), 1), 3) for name, n in zip(LEVELS, blocks, strict=True)},
         "quality_db": percentiles(qualities, 5, 50),
+        "poor_share": round(fmean([quality < 30 for quality in qualities] or [0]), 3),
         "headline_db": round(fmean(qualities[: math.ceil(len(qualities) / 20)] or [0]), 1),
     }
 
