@@ -420,6 +420,39 @@ paths:
       summary: Shut a holder out for good (admin rights)
       description: The answer also has `has_joined`, which is false for a name that was not known.
       responses: *done
+  /v1/hidden-datasets:
+    get:
+      summary: List the datasets whose deletion a recovery has found, and whose voxels are kept (admin rights)
+      responses:
+        "200":
+          description: Each waits to be deleted or kept.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    id: {type: string}
+                    name: {type: string, description: Empty if no holder has its description.}
+                    timesteps: {type: integer}
+                    disk_bytes: {type: integer, description: On the holders that are up.}
+                    told_by: {type: array, items: {type: string}, description: Up to three holders that knew of it.}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/hidden-datasets/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Delete a hidden dataset and all its blocks, for good (admin rights)
+      responses: *done
+  /v1/hidden-datasets/{id}/keep:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: Show a hidden dataset again (admin rights)
+      responses:
+        "200":
+          description: Its name, which is NAME-ID if another dataset has taken its own.
+          content: {application/json: {schema: {type: object, properties: {name: {type: string}}}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/recovery:
     post:
       summary: Start rebuilding the catalog from the holders, as `dlvr recover` does (admin rights)
@@ -842,6 +875,7 @@ components:
         recovering: {type: boolean, description: The catalog may lack saved data.}
         recovering_remark: {type: string, description: "For a person: what it waits for."}
         awaited_holders: {type: array, items: {type: string}}
+        hidden_datasets: {type: integer, description: How many /v1/hidden-datasets lists.}
         catalog_members: {type: object, additionalProperties: {enum: [up, joining, damaged, down]}}
         catalog_seats: {type: integer, description: "The voters on etcd's own record, or 0 if no member has told yet."}
         catalog_room:

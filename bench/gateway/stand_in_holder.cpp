@@ -4,6 +4,7 @@
 #include "common/net/fleet.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
+#include "common/protocol/edits.h"
 #include "common/protocol/lost_tokens.pb.h"
 #include "common/protocol/region_wire.h"
 #include "common/reduction/columns.h"
@@ -128,9 +129,10 @@ void StandInHolder::serve_notes() {
     if (request.has_holders()) noted_.set_holders_digest(request.holders().digest());
     for (const wire::DatasetNote& note : request.notes()) {
       (*noted_.mutable_described())[note.id()] = note.version();
-      (*noted_.mutable_stamps())[note.id()] = note.stamp();
+      (*noted_.mutable_edits())[note.id()] = from_wire(note.edits());
       if (!note.deleted()) continue;
       noted_.mutable_described()->erase(note.id());
+      (*noted_.mutable_deletions())[note.id()] = note.deletion();
       noted_.add_deleted(note.id());
     }
     return noted_;

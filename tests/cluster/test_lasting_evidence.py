@@ -6,6 +6,7 @@ import re
 import shutil
 import struct
 import time
+from functools import partial
 from pathlib import Path
 
 import xxhash
@@ -15,9 +16,8 @@ from node_protocol import field
 from test_certificates import openssl
 from test_forgetful_catalog import only_these_run, restore
 from test_recovery import await_recovery, write_off
-from test_recovery_quorums import expect, open_case
 from test_unheard_holders import NO_REPAIR
-from uploads import Noise, is_saved
+from uploads import Noise, block_bytes_on, is_saved
 
 LIFETIME_S = 60
 
@@ -57,13 +57,13 @@ def test_deletions_and_revocations_outlast_the_certificate_that_signed_them(
     cluster = start_cluster(*NO_REPAIR, holders=3)
     noise, gateway = Noise(cluster, side=1).put_all(), cluster.gateways[0]
     cluster.back_up(cluster.dir / "old.db")
-    only_these_run(cluster, cluster.holders[:2])  # Too few to be believed without a signature.
+    only_these_run(cluster, cluster.holders[:2])
     certificate, end = Path(gateway.config["keys_dir"]) / "cluster.pem", time.time() + LIFETIME_S
     lasting = certificate.read_bytes()
     end_at(certificate, end, cluster, tmp_path)
     gateway.restart()
     cluster.wait_until_serving()
-    cluster.run("dataset delete", "noise")
+    assert cluster.call("DELETE", "/v1/datasets/noise").json()["reason"] == "unsettled"
     assert cluster.call("PUT", "/v1/holders/stranger/revoked").status == 200
     gateway.wipe()
     certificate.write_bytes(lasting)
@@ -75,7 +75,6 @@ def test_deletions_and_revocations_outlast_the_certificate_that_signed_them(
     wait_for(lambda: cluster.revoked() == ["stranger"], "the revocation")
 
 
-@open_case("a holder's old image looks like one that never had the block")
 def test_a_holder_with_an_old_disk_counts_towards_a_loss(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=5)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
@@ -86,17 +85,18 @@ def test_a_holder_with_an_old_disk_counts_towards_a_loss(start_cluster: StartClu
     cluster.holders[2].roll_back()
     restore(cluster, cluster.holders[2:])
     write_off(cluster, cluster.holders[:2])
-    expect(is_saved(other.put(0)), False)
+    assert not is_saved(other.put(0))
 
 
-@open_case("a revoked gateway's signature looks like one that a thief of its key has made")
 def test_a_deletion_outlasts_the_revocation_of_the_gateway_that_signed_it(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=3, gateways=2)
     noise, (successor, signer) = Noise(cluster, side=1).put_all(), cluster.gateways
     cluster.back_up(cluster.dir / "old.db")
     successor.kill()
-    only_these_run(cluster, cluster.holders[:2])  # Too few to be believed without a signature.
-    wait_for(lambda: cluster.call("DELETE", "/v1/datasets/noise", gateway=1).status in (200, 404), "the deletion")
+    only_these_run(cluster, cluster.holders[:2])
+    delete = partial(cluster.call, "DELETE", "/v1/datasets/noise", gateway=1)
+    wait_for(lambda: b"the change is in force" in delete().body, "the deletion")
+    wait_for(lambda: not any(map(block_bytes_on, cluster.holders[:2])), "the two holders to note it")
     signer.kill()
     cluster.restore(cluster.dir / "old.db")
     settings = re.sub(r"(?m)^revoked = .*$", "", successor.config_file.read_text())
@@ -105,7 +105,7 @@ def test_a_deletion_outlasts_the_revocation_of_the_gateway_that_signed_it(start_
         node.restart()
     cluster.wait_until_serving()
     await_recovery(cluster)
-    expect(noise.get(0).status, 404)
+    assert noise.get(0).status == 404
 
 
 def bytes_field(number: int, value: bytes) -> bytes:
@@ -113,8 +113,7 @@ def bytes_field(number: int, value: bytes) -> bytes:
     return bytes([number << 3 | 2, len(value) & 0x7F | 0x80, len(value) >> 7]) + value
 
 
-@open_case("it looks like a deletion that was signed before the certificate ended")
-def test_a_gateways_expired_key_signs_no_deletion(start_cluster: StartCluster, tmp_path: Path) -> None:
+def test_a_gateways_expired_key_destroys_nothing(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=3)
     noise, holder = Noise(cluster, side=1).put_all(), cluster.holders[0]
     keys = shutil.copytree(cluster.gateways[0].config["keys_dir"], tmp_path / "keys")
@@ -133,4 +132,5 @@ def test_a_gateways_expired_key_signs_no_deletion(start_cluster: StartCluster, t
     only_these_run(cluster, cluster.holders)
     cluster.run("recover", check=False)
     await_recovery(cluster)
-    expect(noise.get(0).status, 200)
+    cluster.run("hidden keep", "noise")
+    noise.wait_until_whole()

@@ -9,6 +9,7 @@ from test_forgetful_catalog import only_these_run, put_images_back, restore, tak
 from test_generations import await_memory
 from test_part_time import declare
 from test_recovery import await_recovery, write_off
+from test_sessions import status_for
 from test_unheard_holders import NO_REPAIR
 from test_void_tokens import verdicts_on
 from uploads import Noise, status_of
@@ -84,7 +85,7 @@ def test_most_holders_settle_a_change_whatever_their_hours(start_cluster: StartC
     only_these_run(cluster, cluster.holders[2:])
     cluster.run("dataset delete", "noise")
     only_these_run(cluster, cluster.holders[3:])
-    assert "--write-off h0,h1,h2`" in cluster.run("token revoke", "eve", check=False).stderr
+    assert "repeat the call: h0, h1, h2" in cluster.run("token revoke", "eve", check=False).stderr
 
 
 def test_part_time_holders_that_slept_through_a_deletion_do_not_undo_it(start_cluster: StartCluster) -> None:
@@ -106,7 +107,7 @@ def test_holders_that_were_written_off_do_not_undo_a_deletion(start_cluster: Sta
     cluster.back_up(cluster.dir / "old.db")
     only_these_run(cluster, cluster.holders[:2])
     write_off(cluster, cluster.holders[2:])
-    cluster.run("dataset delete", "noise")
+    assert cluster.call("DELETE", "/v1/datasets/noise").json()["reason"] == "unsettled"
     await_memory(cluster)
     if gateway_is == "wiped":
         gateway.wipe()
@@ -155,7 +156,6 @@ def test_a_backup_from_before_any_dataset_overlooks_no_holder(start_cluster: Sta
     assert meanwhile == 409
 
 
-@open_case("it looks like a power cut")
 def test_old_images_revive_no_token_while_all_who_noted_its_end_are_away(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=7)
     token = cluster.run("token create", "eve").stdout.strip()
@@ -164,4 +164,27 @@ def test_old_images_revive_no_token_while_all_who_noted_its_end_are_away(start_c
     cluster.run("token revoke", "eve")
     put_images_back(cluster, cluster.holders[:3])
     cluster.run("recover", check=False)
-    expect(verdicts_on(cluster, token) == [200], False)
+    assert status_for(token, cluster.gateways[0]) is None
+    only_these_run(cluster, cluster.holders)
+    assert verdicts_on(cluster, token) == [401]
+
+
+def test_a_write_off_does_not_settle_a_revocation(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=4)
+    cluster.run("token create", "eve")
+    only_these_run(cluster, cluster.holders[:2])
+    write_off(cluster, cluster.holders[2:])
+    assert cluster.call("DELETE", "/v1/tokens/eve").json()["reason"] == "unsettled"
+
+
+def test_users_are_served_after_a_power_cut_while_most_holders_sleep(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=7)
+    declare(cluster, cluster.holders[3:])
+    token = cluster.run("token create", "ada").stdout.strip()
+    await_memory(cluster)
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.catalog + cluster.gateways:
+        node.restart()
+    only_these_run(cluster, cluster.holders[:3])
+    assert verdicts_on(cluster, token) == [200] and status_of(cluster)["recovering"]

@@ -50,7 +50,9 @@ inline const std::string kAdopted = kDirectory + "adopted/";
 inline const std::string kUnadopted = kDirectory + "unadopted";
 // Empty. Since the loss, too few holders have told which datasets were deleted.
 inline const std::string kNamesInDoubt = kDirectory + "names-in-doubt";
-// + "DATASET/": some holders knew it as deleted. Empty until `dlvr recover` has said so.
+// + "DATASET/": the record::Deletion of a dataset that is still on record. See deletions.h.
+inline const std::string kHidden = kDirectory + "hidden/";
+// + "DATASET/" and the id of a deletion that an admin has overruled, in hexadecimal: empty. No id means 0.
 inline const std::string kKept = kDirectory + "kept/";
 // + the checksum of a certificate authority that this cluster has had, in decimal: empty
 inline const std::string kAuthorities = kDirectory + "authority/";

@@ -132,15 +132,6 @@ void require_unsealed(const Directory& directory, const DatasetEntry& dataset) {
                           dataset.description.name));
 }
 
-void stamp(DatasetEntry& dataset, const Directory& directory) { ++dataset.stamp.edits[directory.generation]; }
-
-record::Deletion deletion_of(DatasetId dataset, const DatasetStamp& stamp) {
-  record::Deletion deletion;
-  deletion.set_dataset(dataset);
-  *deletion.mutable_stamp() = to_wire(stamp);
-  return deletion;
-}
-
 void plan_giving_up(const Directory& directory, HolderId holder, Txn& txn) {
   if (!may_have_forgotten_blocks_of(directory, holder)) return;
   record::WriteOffs write_offs = directory.write_offs;

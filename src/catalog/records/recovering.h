@@ -1,8 +1,7 @@
 // How the state `recovering` is recorded. gateway/recovery/verdict.h says when it ends.
 //
 // Each cold start and each restore begins a generation, since the catalog may have gone back then. A write-off counts
-// only in its own. A dataset's stamp rises with each edit, and before it takes its first upload in a generation. A
-// deletion covers only the edits that it knew, so it can never reach what was saved after it had been forgotten.
+// only in its own.
 //
 // Each known loss begins an epoch. Datasets of other epochs are sealed: they take only bytes that are on record, so
 // nothing can replace a block that the catalog has forgotten. See journal/sealing.md.
@@ -64,10 +63,6 @@ inline bool may_be_foreign(const Directory& directory) {
 }
 // It is a new cluster's, or has taken the place of one that was lost.
 bool was_never_used(const Directory& directory);
-
-// For each change to a dataset's record.
-void stamp(DatasetEntry& dataset, const Directory& directory);
-record::Deletion deletion_of(DatasetId dataset, const DatasetStamp& stamp);
 
 bool is_listed(const Directory& directory, HolderId holder);
 // In any generation, and it has not been listed since.

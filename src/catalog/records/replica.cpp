@@ -6,6 +6,7 @@
 
 #include "catalog/records/keys.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/edits.h"
 
 namespace dlvr {
 namespace {
@@ -44,7 +45,7 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
   }
   return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), record.cluster_edge(),
                                                      entry.value, record.appended(), entry.created, record.family(),
-                                                     from_wire(record.stamp()), record.epoch()});
+                                                     from_wire(record.edits()), record.epoch()});
 }
 
 User decode_user(const std::string& /*hash*/, const KeyValue& entry) {
@@ -61,6 +62,12 @@ void update(std::map<std::string, Value>& table, const std::string& prefix, cons
   } else {
     table.insert_or_assign(name, decode(name, change));
   }
+}
+
+void update_deletion(std::map<DatasetId, record::Deletion>& deletions, DatasetId dataset, const KeyValue& change) {
+  deletions[dataset] = parsed<record::Deletion>(change);
+  deletions[dataset].set_dataset(dataset);  // Early releases left the record empty.
+  if (change.deleted) deletions.erase(dataset);
 }
 
 void note_change(Directory& directory, const KeyValue& change) {
@@ -123,7 +130,7 @@ std::string DatasetEntry::encode() const {
   record.mutable_inputs()->Add(description.inputs.begin(), description.inputs.end());
   record.set_family(family);
   record.set_epoch(epoch);
-  if (!stamp.edits.empty()) *record.mutable_stamp() = to_wire(stamp);
+  if (edits > 0) record.mutable_edits()->add_counts(edits);
   record.set_appended(appended);
   record.set_cluster_edge(cluster_edge);
   return record.SerializeAsString();
@@ -164,6 +171,7 @@ void Directory::apply(const KeyValue& change) {
     epochs.insert(std::strtoull(change.key.c_str() + keys::kEpochs.size(), nullptr, 10));
   } else if (const std::optional<DatasetId> sealed_id = keys::parse_dataset(keys::kSealed, change.key)) {
     sealed.insert(*sealed_id);
+    if (change.deleted) sealed.erase(*sealed_id);
   } else if (change.key == keys::kHolderList) {
     std::istringstream lines(change.value);
     holder_list.emplace(std::istream_iterator<std::string>(lines), std::istream_iterator<std::string>());
@@ -196,10 +204,11 @@ void Directory::apply(const KeyValue& change) {
     repair = parsed<record::Repair>(change);
     repair_revision = revision;
   } else if (const std::optional<DatasetId> dataset = keys::parse_dataset(keys::kDeleted, change.key)) {
-    deleted[*dataset] = from_wire(parsed<record::Deletion>(change).stamp());
-    if (change.deleted) deleted.erase(*dataset);
+    update_deletion(deleted, *dataset, change);
+  } else if (const std::optional<DatasetId> hidden_id = keys::parse_dataset(keys::kHidden, change.key)) {
+    update_deletion(hidden, *hidden_id, change);
   } else if (const std::optional<DatasetId> id = keys::parse_dataset(keys::kKept, change.key)) {
-    kept[*id] = !change.value.empty();
+    kept[*id].insert(std::strtoull(change.key.c_str() + change.key.rfind('/') + 1, nullptr, 16));
     if (change.deleted) kept.erase(*id);
   } else if (change.key.starts_with(keys::kLostTokens)) {
     lost_tokens.insert(change.key.substr(keys::kLostTokens.size()));
@@ -225,6 +234,10 @@ DatasetPtr Directory::find(DatasetId id) const {
     if (dataset->id == id) return dataset;
   }
   return nullptr;
+}
+
+bool Directory::has_overruled(const record::Deletion& deletion) const {
+  return kept.contains(deletion.dataset()) && kept.at(deletion.dataset()).contains(deletion.id());
 }
 
 Revision Directory::last_change_of(const std::string& key) const {
@@ -285,18 +298,20 @@ bool Replica::is_continued_by(const std::vector<KeyValue>& records) const {
   const auto is_token_known = [&](const auto& user) {
     return later.users.contains(user.first) || later.lost_tokens.contains(user.first);
   };
-  std::map<DatasetId, DatasetStamp> stamps = later.deleted;
-  for (const auto& [name, dataset] : later.datasets) stamps[dataset->id] = dataset->stamp;
+  std::map<DatasetId, uint64_t> edits;
+  for (const auto& [name, dataset] : later.datasets) edits[dataset->id] = dataset->edits;
   const auto is_dataset_known = [&](const DatasetPtr& dataset) {
-    return stamps.contains(dataset->id) && stamps.at(dataset->id).covers(dataset->stamp);
+    return edits.contains(dataset->id) ? edits.at(dataset->id) >= dataset->edits : later.deleted.contains(dataset->id);
   };
-  const auto is_deletion_known = [&](const auto& deletion) {
-    return later.deleted.contains(deletion.first) || !deletion.second.covers(stamps[deletion.first]);
+  const auto is_deletion_known = [&](const auto& entry) {
+    return later.deleted.contains(entry.first) || later.hidden.contains(entry.first) ||
+           later.has_overruled(entry.second);
   };
   return later.edition >= directory_.edition && std::ranges::all_of(directory_.holders, is_holder_kept) &&
          std::ranges::includes(later.lost_tokens, directory_.lost_tokens) &&
          std::ranges::all_of(directory_.users, is_token_known) &&
          std::ranges::all_of(directory_.deleted, is_deletion_known) &&
+         std::ranges::all_of(directory_.hidden, is_deletion_known) &&
          std::ranges::all_of(std::views::values(directory_.datasets), is_dataset_known);
 }
 
@@ -368,10 +383,11 @@ void Replica::forget_revoked() {
       directory_.users.erase(revocation.token_hash());
       directory_.lost_tokens.insert(revocation.token_hash());
     }
+    const record::Deletion& hiding = revocation.hiding();
+    if (revocation.has_hiding() && directory_.find(hiding.dataset()) && !directory_.has_overruled(hiding))
+      directory_.hidden.try_emplace(hiding.dataset(), hiding);
     if (!revocation.has_dataset()) continue;
-    std::erase_if(directory_.datasets, [&](const auto& entry) {
-      return entry.second->id == revocation.dataset() && from_wire(revocation.stamp()).covers(entry.second->stamp);
-    });
+    std::erase_if(directory_.datasets, [&](const auto& entry) { return entry.second->id == revocation.dataset(); });
   }
 }
 

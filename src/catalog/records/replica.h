@@ -10,7 +10,6 @@
 #include "catalog/records/block_table.h"
 #include "common/protocol/admin.h"
 #include "common/protocol/dataset.h"
-#include "common/protocol/stamp.h"
 
 namespace dlvr {
 
@@ -26,8 +25,8 @@ struct DatasetEntry {
   uint32_t appended = 0;  // How many of its timesteps were added after its creation.
   Revision created = 0;   // Under its present name.
   DatasetId family = 0;   // See families.h. 0 if it was put beside none.
-  DatasetStamp stamp;
-  uint64_t epoch = 0;  // In which it was created.
+  uint64_t edits = 0;     // Of its record, which each change counts up.
+  uint64_t epoch = 0;     // In which it was created.
 };
 
 using DatasetPtr = std::shared_ptr<const DatasetEntry>;
@@ -36,15 +35,16 @@ using DatasetPtr = std::shared_ptr<const DatasetEntry>;
 struct Directory {
   void apply(const KeyValue& change);
   DatasetPtr find(DatasetId id) const;
+  bool has_overruled(const record::Deletion& deletion) const;
   // Of a dataset, holder, token or gateway, present or not. It may be too high. A dataset's growth need not count.
   Revision last_change_of(const std::string& key) const;
 
-  std::map<std::string, DatasetPtr> datasets;
-  std::map<DatasetId, DatasetStamp> deleted;  // With the stamp that each deletion covers. Only these are dropped whole.
-  std::map<DatasetId, bool> kept;             // See keys::kKept. Whether the operator has been told.
-  std::map<std::string, record::Holder> holders;  // Never removed, so the next id is their number.
-  std::map<std::string, User> users;              // By their token's hash.
-  std::map<std::string, User> void_users;         // Those older than keys::kTokensVoid, which count as lost.
+  std::map<std::string, DatasetPtr> datasets;             // The hidden ones too.
+  std::map<DatasetId, record::Deletion> deleted, hidden;  // See deletions.h.
+  std::map<DatasetId, std::set<uint64_t>> kept;           // The ids of the deletions that an admin has overruled.
+  std::map<std::string, record::Holder> holders;          // Never removed, so the next id is their number.
+  std::map<std::string, User> users;                      // By their token's hash.
+  std::map<std::string, User> void_users;                 // Those older than keys::kTokensVoid, which count as lost.
   std::map<std::string, std::string> gateway_urls;
   std::map<std::string, record::Session> sessions;
   std::map<std::string, std::string> admin_tokens;        // Their hashes, by gateway. Never removed.
@@ -104,7 +104,7 @@ class Replica {
   // A page of replicas from any revision.
   void merge_page(const KeyValue& page);
 
-  // Takes the dataset or token out of the directory ahead of the change that does so, and keeps it out.
+  // Takes the dataset or token out of the directory, or hides it, ahead of the change that does so.
   void learn(const record::Revocation& revocation);
 
   // Loaded means that all its pages have been read since the last reset().

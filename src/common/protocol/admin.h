@@ -88,12 +88,23 @@ struct DatasetStatus {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetStatus, timesteps, ready_timesteps, disk_bytes, coarse_copies,
                                    coarse_copies_wanted)
 
+// See catalog/records/deletions.h.
+struct HiddenDataset {
+  std::string id;
+  std::string name;  // Empty if no holder has its description.
+  uint32_t timesteps = 0;
+  uint64_t disk_bytes = 0;           // As in DatasetStatus.
+  std::vector<std::string> told_by;  // Up to three of the holders that knew of the deletion when the catalog did not.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HiddenDataset, id, name, timesteps, disk_bytes, told_by)
+
 struct ClusterStatus {
   bool catalog_up = false;
   std::map<std::string, std::string> catalog_members;  // By address: "up", "joining", "damaged" or "down".
   uint64_t catalog_seats = 0;  // The voters on etcd's own record. More than the members if one was left behind.
   uint64_t datasets = 0, blocks = 0;
-  bool blocks_counted = true;  // If not, the gateway has read only part of the catalog, so its counts are too low.
+  uint64_t hidden_datasets = 0;  // They are not among those.
+  bool blocks_counted = true;    // If not, the gateway has read only part of the catalog, so its counts are too low.
   std::vector<std::string> gateways;  // Their URLs.
   std::map<std::string, std::string> gateways_by_name;
   std::vector<HolderStatus> holders;
@@ -108,8 +119,8 @@ struct ClusterStatus {
   std::vector<std::string> awaited_holders;            // Those that it waits for, and that are down.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, catalog_up, catalog_members, catalog_seats, datasets,
-                                                blocks, blocks_counted, gateways, gateways_by_name, holders, repair,
-                                                regions, catalog_room, datasets_by_name, policy, certificates_expire,
-                                                recovering, recovering_remark, awaited_holders)
+                                                hidden_datasets, blocks, blocks_counted, gateways, gateways_by_name,
+                                                holders, repair, regions, catalog_room, datasets_by_name, policy,
+                                                certificates_expire, recovering, recovering_remark, awaited_holders)
 
 }  // namespace dlvr

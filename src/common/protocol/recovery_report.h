@@ -34,9 +34,7 @@ struct RecoveryChoices {
 // How a gateway's latest run of `dlvr recover` is getting on, as in the public API.
 struct RecoveryReport {
   // What was put back on record adds up over the passes. The rest is of the last one.
-  void begin_pass() {
-    *this = {.id = id, .state = state, .datasets = datasets, .deleted = deleted, .kept = kept, .blocks = blocks};
-  }
+  void begin_pass() { *this = {.id = id, .state = state, .datasets = datasets, .deleted = deleted, .blocks = blocks}; }
 
   std::string id;              // Of the run.
   std::string state = "idle";  // Then "running", and "done" or "failed".
@@ -47,16 +45,15 @@ struct RecoveryReport {
   std::string recovering_remark;             // What the catalog still waits for. Empty once it has recovered.
   bool awaits_list = false;                  // Of the site's holders.
   std::vector<std::string> datasets;         // That were put back on record.
-  std::vector<std::string> deleted;          // That were on record, though they had been deleted.
-  std::vector<std::string> kept;             // That only some holders knew as deleted.
-  std::vector<std::string> sealed;           // All that are.
-  std::vector<std::string> warnings;         // For a person. Each is about something that did not come back as it was.
+  std::vector<std::string> deleted;   // That were on record, though they had been deleted. They are hidden or gone.
+  std::vector<std::string> sealed;    // All that are.
+  std::vector<std::string> warnings;  // For a person. Each is about something that did not come back as it was.
   uint64_t timesteps = 0, timesteps_done = 0;  // That holders have blocks of, and that were not whole on record.
   uint64_t blocks_put_off = 0;  // They have no receipt, and an absent holder may have other content with one.
   uint64_t blocks = 0;          // That were put back on record.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryReport, id, state, failure, holders, absent_holders, awaited_holders,
-                                   recovering_remark, awaits_list, datasets, deleted, kept, sealed, warnings, timesteps,
+                                   recovering_remark, awaits_list, datasets, deleted, sealed, warnings, timesteps,
                                    timesteps_done, blocks_put_off, blocks)
 
 }  // namespace dlvr

@@ -15,7 +15,8 @@ void require_family_in_step(const Directory& directory, const DatasetEntry& befo
   const std::vector<uint32_t> timesteps = all_timesteps(grown);
   for (const DatasetId id : families.members_with(before.id)) {
     const DatasetPtr member = directory.find(id);
-    if (member && !obstacle_to_combining(before.description, member->description, timesteps))
+    if (member && !directory.hidden.contains(id) &&
+        !obstacle_to_combining(before.description, member->description, timesteps))
       require_combinable({&grown, &member->description}, timesteps);
   }
 }
@@ -50,7 +51,7 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
     // A derived dataset only follows its first input.
     if (grown.description.expression.empty()) require_family_in_step(directory, *dataset, grown.description);
     grown.appended += grown.description.timesteps - before;
-    stamp(grown, directory);
+    ++grown.edits;
     require_room_for(grown, directory);
     txn.puts.push_back({keys::kDatasets + name, grown.encode()});
     context.room.claim(txn.puts.back().value.size());

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/checksum.h"
+#include "catalog/records/deletions.h"
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/base/text_file.h"
 #include "common/node/authority_checksum.h"
+#include "gateway/access/deleting.h"
 #include "gateway/access/revoking.h"
 
 namespace dlvr {
@@ -50,12 +52,14 @@ void note_holders(const Directory& directory, record::SeenRevision& seen) {
   }
 }
 
-void note_recollection(const Context& context, record::SeenRevision& seen) {
-  const std::map<DatasetId, DatasetStamp>& on_record = context.catalog.directory().deleted;
+void note_deletions(const Directory& directory, record::SeenRevision& seen) {
   seen.clear_deleted();
-  for (const auto& [dataset, stamp] : on_record) seen.add_deleted(dataset);
-  for (const DatasetId dataset : context.recollection.deleted) {
-    if (!on_record.contains(dataset)) seen.add_deleted(dataset);
+  seen.clear_deletions();
+  for (const auto* deletions : {&directory.deleted, &directory.hidden}) {
+    for (const auto& [dataset, deletion] : *deletions) {
+      seen.add_deleted(dataset);
+      seen.add_deletions(deletion.id());
+    }
   }
 }
 
@@ -74,7 +78,7 @@ CatalogMemory::CatalogMemory(Context& context)
       file_(context.node.config().data_dir / "seen-1/revision/revision"),
       authority_(authority_checksum(context.node)),
       seen_(read_seen(file_)) {
-  context.recollection = {.deleted = {seen_.deleted().begin(), seen_.deleted().end()}};
+  context.is_blank = seen_.catalog() == 0 || seen_.is_blank();
   context.catalog.on_edition([this] {
     if (first_revision_ == 0) exit_if_foreign(context_.catalog.directory());
     forget_if_sound();
@@ -101,7 +105,7 @@ void CatalogMemory::exit_if_foreign(const Directory& directory) const {
 }
 
 void CatalogMemory::forget_if_sound() {
-  if (has_reminded_ && !context_.catalog.directory().recovering) context_.recollection = {};
+  if (has_reminded_ && !context_.catalog.directory().recovering) context_.is_blank = false;
 }
 
 bool CatalogMemory::has_gone_back(ClusterId catalog) const {
@@ -155,12 +159,26 @@ bool CatalogMemory::plan_holders(const Directory& directory, Txn& txn) const {
   });
 }
 
+// The same for deletions, which then only hide.
+bool CatalogMemory::plan_deletions(const Directory& directory, Txn& txn) const {
+  if (!directory.authorities.contains(seen_.authority()) || may_be_foreign(directory)) return false;
+  for (int n = 0; n < seen_.deleted_size() && txn.puts.size() < kMaxTxnOperations / 2; ++n) {
+    const record::Deletion deletion =
+        deletion_of(seen_.deleted(n), n < seen_.deletions_size() ? seen_.deletions(n) : 0);
+    if (const std::optional<record::Revocation> revocation = plan_hiding(directory, deletion, txn))
+      put_revocation(subject_of_dataset(directory.find(deletion.dataset())->description.name), *revocation, txn);
+  }
+  return !txn.puts.empty();
+}
+
 Async<> CatalogMemory::remind(ClusterId catalog) {
   if (has_reminded_) co_return;
   const std::function mark = [&](const Directory& directory, Txn& txn) { plan_marks(catalog, directory, txn); };
   co_await context_.catalog.edit(mark);
   bool has_more = true;
-  const std::function add = [&](const Directory& directory, Txn& txn) { has_more = plan_holders(directory, txn); };
+  const std::function add = [&](const Directory& directory, Txn& txn) {
+    has_more = plan_holders(directory, txn) || plan_deletions(directory, txn);
+  };
   while (has_more) co_await context_.catalog.edit(add);
   if (has_gone_back(catalog)) spdlog::warn("the catalog has gone back in time since this gateway last ran");
   has_reminded_ = true;
@@ -193,7 +211,8 @@ Async<> CatalogMemory::keep_noting(ClusterId catalog) {
     if (std::exchange(edition, directory.edition) != directory.edition && !may_be_foreign(directory)) {
       seen.set_epoch(directory.epoch);
       note_holders(directory, seen);
-      note_recollection(context_, seen);
+      note_deletions(directory, seen);
+      seen.set_is_blank(context_.is_blank);
     }
     if (!writing_since_) writing_since_ = Clock::now();
     const bool is_written = co_await run_on(disk, write);

@@ -20,6 +20,7 @@ class CatalogMemory {
   bool has_begun_anew(const Directory& directory) const;
   void plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const;
   bool plan_holders(const Directory& directory, Txn& txn) const;
+  bool plan_deletions(const Directory& directory, Txn& txn) const;
   void exit_if_foreign(const Directory& directory) const;
   void forget_if_sound();
   Async<> keep_noting(ClusterId catalog);

@@ -9,7 +9,7 @@
 #include "common/base/secret.h"
 #include "common/protocol/append_request.h"
 #include "common/protocol/combining.h"
-#include "gateway/access/most_holders.h"
+#include "gateway/access/deleting.h"
 #include "gateway/access/timely_edit.h"
 
 namespace dlvr {
@@ -17,12 +17,6 @@ namespace {
 
 constexpr size_t kMostDescriptionBytes = 32 << 20;
 constexpr size_t kBytesAroundADescription = 1 << 10;
-
-std::string subject_of(const std::string& dataset) { return "dataset/" + dataset; }
-
-Fault name_has_another_bearer() {
-  return {FaultKind::conflict, "dataset_replaced", "another dataset has that name now, and it is kept"};
-}
 
 // Gives the neighbour.
 DatasetPtr put_beside(const std::string& name, const Directory& directory, DatasetEntry& dataset) {
@@ -63,10 +57,10 @@ void require_room_for(const DatasetEntry& dataset, const Directory& directory) {
 
 Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dataset description, Permit permit) {
   validate(description);
-  const std::string subject = subject_of(description.name);
+  const std::string subject = subject_of_dataset(description.name);
   bool has_room = false;
   const auto put = [&](DatasetEntry& dataset, const Directory& directory, Txn& txn) {
-    stamp(dataset, directory);
+    ++dataset.edits;
     require_room_for(dataset, directory);
     txn.puts.push_back({keys::kDatasets + description.name, dataset.encode()});
     if (!std::exchange(has_room, true)) context.room.claim(txn.puts.back().value.size());
@@ -126,48 +120,8 @@ Async<DatasetState> state_of(Context& context, DatasetPtr dataset) {
   co_return DatasetState{dataset->description, dataset->id, std::move(ready), is_recovering};
 }
 
-Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, Permit permit) {
-  const DatasetPtr dataset =
-      context.catalog.directory().datasets.contains(name) ? context.known_dataset(name, 0) : nullptr;
-  const std::optional<DatasetId> meant = permit.terms().dataset;
-  if (dataset && meant && dataset->id != *meant) throw name_has_another_bearer();
-  const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
-    const DatasetPtr latest = dataset ? directory.find(dataset->id) : nullptr;
-    if (!latest) return std::nullopt;
-    permit.require_for(keys::kDatasets + name, directory);
-    return plan_deletion(directory, deletion_of(latest->id, latest->stamp.for_deletion_in(directory.generation)), txn);
-  };
-  co_await revocations.withdraw(subject_of(name), plan);
-  const std::function keepers = [&context, edition = context.catalog.directory().edition] {
-    return context.notes.holders_with(edition);
-  };
-  co_await context.notes.spread();
-  if (!context.catalog.directory().deleted.empty())
-    co_await require_kept_by_most(context, revocations.session(), keepers);
-  if (!dataset) throw context.denial(no_such_dataset(name));
-}
-
-void plan_forgetting(const DatasetEntry& dataset, Txn& txn) {
-  txn.deletes.push_back({keys::kDatasets + dataset.description.name});
-  for (const std::string& table : {keys::kReplicas, keys::kSummaries, keys::kLayouts, keys::kReady, keys::kKept}) {
-    txn.deletes.push_back(KeyRange::under(keys::of(table, dataset.id)));
-  }
-}
-
-std::optional<record::Revocation> plan_deletion(const Directory& directory, const record::Deletion& deletion,
-                                                Txn& txn) {
-  const DatasetId id = deletion.dataset();
-  const DatasetPtr dataset = directory.find(id);
-  const DatasetStamp stamp = from_wire(deletion.stamp());
-  const bool is_known = directory.deleted.contains(id) && directory.deleted.at(id).covers(stamp);
-  if (is_known || (dataset && !stamp.covers(dataset->stamp))) return std::nullopt;
-  txn.puts.push_back({keys::of(keys::kDeleted, id), deletion.SerializeAsString()});
-  if (!dataset) return std::nullopt;
-  plan_forgetting(*dataset, txn);
-  record::Revocation revocation;
-  revocation.set_dataset(id);
-  *revocation.mutable_stamp() = deletion.stamp();
-  return revocation;
+Fault name_has_another_bearer() {
+  return {FaultKind::conflict, "dataset_replaced", "another dataset has that name now, and it is kept"};
 }
 
 }  // namespace dlvr

@@ -24,6 +24,7 @@ const char* Lease::trouble() const {
   if (session_.has_lost_catalog()) return "the catalog has been restored or founded again: restart this gateway";
   if (!has_begun()) return "this gateway has not joined the catalog yet, or has been retired";
   if (!session_.is_on_record()) return "this gateway has been given up on, and must reach the catalog again";
+  if (context_.is_hearing_deletions()) return "this gateway is asking the holders what was deleted";
   return "this gateway reaches neither the catalog nor half of the holders";
 }
 
@@ -36,6 +37,7 @@ Async<> Lease::require(Time due) const {
   // Counted in turns, so that a stall of this process uses up none of the wait.
   for (int64_t turns_left = kLongestHold / kLapsedTick; !is_valid(); --turns_left) {
     if (session_.has_lost_catalog()) throw Etcd::restored();
+    if (context_.is_hearing_deletions()) ++turns_left;  // That has its own end.
     if (turns_left == 0 || !has_begun() || Clock::now() >= due) throw Fault(FaultKind::unavailable, kCutOff, trouble());
     co_await sleep_for(kLapsedTick);
   }

@@ -27,7 +27,7 @@ class Lease {
   const Session& session() const { return session_; }
   // See Session.
   bool has_begun() const { return session_.has_begun(); }
-  bool is_valid() const { return state_.is_valid(inputs()); }
+  bool is_valid() const { return state_.is_valid(inputs()) && !context_.is_hearing_deletions(); }
   // Whether holders have just ended a lapse, and the catalog has not been read since. They tell only of revocations.
   bool is_catching_up() const { return state_.is_catching_up(inputs()); }
   // Why it is not valid, for a person.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/recovering.h"
+#include "gateway/access/keepers.h"
 #include "gateway/access/most_holders.h"
 #include "gateway/access/revoking.h"
 
@@ -47,11 +48,22 @@ void RevocationCopies::follow_directory() {
 
 bool RevocationCopies::has_heard_enough() const {
   if (had_heard_enough_ || !context_.catalog.directory().recovering) return true;
-  const Witnesses present = session_.present_holders();
-  const auto has_answered = [this](HolderId id) { return heard_.contains(id) || with_gaps_.contains(id); };
-  const auto is_awaited = [&](HolderId id) { return !has_answered(id) && !context_.roster.find(id)->has_failed(); };
-  return is_half_of(present, heard_) || (heard_.size() >= kCopies && std::ranges::none_of(present, is_awaited)) ||
-         (!present.empty() && std::ranges::all_of(present, has_answered));
+  const Directory& directory = context_.catalog.directory();
+  // This gateway's disk shows no loss, so a power cut at night need not keep users waiting for the morning.
+  const auto is_steady = [](const auto& entry) { return !entry.second.draining && !entry.second.is_part_time(); };
+  const bool spares_sleepers =
+      !directory.is_lost && !context_.is_blank && std::ranges::any_of(context_.roster.members(), is_steady);
+  std::vector<Keeper> holders;
+  bool have_all_answered = true;
+  for (const auto& [id, member] : context_.roster.members()) {
+    const bool has_answered = heard_.contains(id) || with_gaps_.contains(id);
+    const bool is_spared =
+        is_written_off(directory, id) || (spares_sleepers && member.is_part_time() && member.has_failed());
+    if (member.draining || (is_spared && !has_answered)) continue;
+    holders.push_back({member.group, member.is_part_time() ? Keeper::awake : Keeper::steady, heard_.contains(id)});
+    have_all_answered &= has_answered;
+  }
+  return !holders.empty() && (have_all_answered || meets_all_keepers(holders));
 }
 
 Async<> RevocationCopies::require_heard(const char* reason, Time due) {
@@ -59,7 +71,8 @@ Async<> RevocationCopies::require_heard(const char* reason, Time due) {
   for (const Time deadline = std::min(due, Clock::now() + kHearingPatience); !has_heard_enough();) {
     if (Clock::now() >= deadline) {
       throw Fault(FaultKind::unavailable, reason,
-                  "the catalog may have gone back, and too few holders have said what was revoked: start them");
+                  "the catalog may have gone back, and too few holders have said what was revoked: start them, or "
+                  "write them off with `dlvr recover --write-off NAMES`");
     }
     co_await answered_.wait(std::min(deadline, Clock::now() + kEditPause));  // A holder may fail instead.
   }

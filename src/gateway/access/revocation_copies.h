@@ -21,8 +21,8 @@ class RevocationCopies {
   // Whether a holder has said so, of a token that was in force.
   bool is_lost(const std::string& hash) const { return reported_tokens_.contains(hash); }
 
-  // While the catalog may have gone back, waits a little for the answers of half of the holders, or of three if all
-  // others are down. One whose folder has gaps counts only once all have answered.
+  // While the catalog may have gone back, waits a little for the answers of enough holders: see keepers.h. One whose
+  // folder has gaps counts only once all have answered.
   // Throws an unavailable Fault with this reason if they do not come.
   Async<> require_heard(const char* reason, Time due = Time::max());
 

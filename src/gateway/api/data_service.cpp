@@ -10,6 +10,7 @@
 #include "common/protocol/frame_json.h"
 #include "gateway/access/appending.h"
 #include "gateway/access/datasets.h"
+#include "gateway/access/deleting.h"
 #include "gateway/access/retiring.h"
 #include "gateway/access/tokens.h"
 #include "gateway/blocks/box_reading.h"
@@ -20,7 +21,7 @@
 #include "gateway/blocks/reading_back.h"
 #include "gateway/blocks/saving.h"
 #include "gateway/blocks/spare_finder.h"
-#include "gateway/cluster/family_ties.h"
+#include "gateway/cluster/hidden_datasets.h"
 #include "gateway/cluster/member_names.h"
 #include "gateway/cluster/status.h"
 #include "gateway/recovery/missing_holders.h"
@@ -414,7 +415,10 @@ Async<Listing<std::vector<DatasetState>>> DataService::datasets() {
   co_await parts_->lease.require();
   parts_->context.require_known_names();
   const bool is_recovering = parts_->context.catalog.directory().recovering.has_value();
-  const auto by_name = parts_->context.catalog.directory().datasets;
+  auto by_name = parts_->context.catalog.directory().datasets;
+  std::erase_if(by_name, [&](const auto& entry) {
+    return parts_->context.catalog.directory().hidden.contains(entry.second->id);
+  });
   std::vector<DatasetState> states;
   states.reserve(by_name.size());
   for (const auto& entry : by_name) states.push_back(co_await state_of(parts_->context, entry.second));
@@ -424,9 +428,23 @@ Async<Listing<std::vector<DatasetState>>> DataService::datasets() {
 Async<void> DataService::delete_dataset(std::string name, Permit permit) {
   co_await parts_->context.catalog.catch_up();
   co_await parts_->recovery.require_back(name, 0);
-  co_await parts_->recovery.require_known_edits(name);
-  co_await hand_on_family_ties(parts_->context.catalog, name);
   co_await dlvr::delete_dataset(parts_->context, parts_->revocations, std::move(name), std::move(permit));
+}
+
+Async<Listing<std::vector<HiddenDataset>>> DataService::hidden_datasets() {
+  const Freshness freshness = co_await parts_->context.catalog.try_catch_up();
+  const bool is_recovering = parts_->context.catalog.directory().recovering.has_value();
+  co_return Listing<std::vector<HiddenDataset>>{dlvr::hidden_datasets(parts_->context), freshness, is_recovering};
+}
+
+Async<void> DataService::delete_hidden(DatasetId id, Permit permit) {
+  co_await parts_->context.catalog.catch_up();
+  co_await dlvr::delete_hidden(parts_->context, parts_->revocations, id, std::move(permit));
+}
+
+Async<std::string> DataService::keep_hidden(DatasetId id, Permit permit) {
+  co_await parts_->context.catalog.catch_up();
+  co_return co_await dlvr::keep_hidden(parts_->context, parts_->revocations, id, std::move(permit));
 }
 
 Async<Listing<SavedBlocks>> DataService::saved_blocks(BlockPath path, bool check_copies) {

@@ -109,6 +109,10 @@ class DataService {
   // As dataset(), for a caller that takes `ready` for all that was saved.
   Async<DatasetState> whole_dataset(BlockPath path);
   Async<void> delete_dataset(std::string name, Permit permit);
+  // See gateway/access/deleting.h.
+  Async<Listing<std::vector<HiddenDataset>>> hidden_datasets();
+  Async<void> delete_hidden(DatasetId id, Permit permit);
+  Async<std::string> keep_hidden(DatasetId id, Permit permit);
 
   Async<Listing<SavedBlocks>> saved_blocks(BlockPath path, bool check_copies);
 

@@ -164,6 +164,25 @@ Async<Answer> delete_dataset(Call& call) {
   co_return done();
 }
 
+Async<Answer> get_hidden(Call& call) {
+  co_return co_await answer_with(call, co_await call.api.data.hidden_datasets(), kAsItIs);
+}
+
+DatasetId hidden_id(const Call& call) {
+  const Json path = {{"id", call.names[0]}};
+  return dataset_id_from_json(JsonField(path)["id"]);
+}
+
+Async<Answer> delete_hidden(Call& call) {
+  co_await call.api.data.delete_hidden(hidden_id(call), call.permit);
+  co_return done();
+}
+
+Async<Answer> keep_hidden(Call& call) {
+  const std::string name = co_await call.api.data.keep_hidden(hidden_id(call), call.permit);
+  co_return json_answer({{"name", name}});
+}
+
 Async<std::shared_ptr<const void>> turn_with_holders(Call& call) {
   const auto held = std::make_shared<std::array<std::shared_ptr<const void>, 2>>();
   held->front() = call.deadline->pause();
@@ -298,6 +317,9 @@ constexpr Route kRoutes[] = {
     {"PUT", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<true>>},
     {"DELETE", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<false>>},
     {"POST", "/v1/holders/*/drain/check", Rights::admin, Body::none, check_drain},
+    {"GET", "/v1/hidden-datasets", Rights::admin, Body::none, timely<get_hidden>},
+    {"DELETE", "/v1/hidden-datasets/*", Rights::admin, Body::none, change<delete_hidden>},
+    {"POST", "/v1/hidden-datasets/*/keep", Rights::admin, Body::none, change<keep_hidden>},
     {"POST", "/v1/recovery", Rights::admin, Body::other, start_recovery},
     {"POST", "/v1/recovery/holders", Rights::admin, Body::other, change<list_site>},
     {"GET", "/v1/recovery", Rights::admin, Body::none, get_recovery},

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "catalog/records/deletions.h"
 #include "catalog/records/recovering.h"
 
 namespace dlvr {
@@ -9,7 +10,7 @@ namespace {
 
 void require_same(const Directory& directory, const std::string& name, DatasetId id) {
   const auto found = directory.datasets.find(name);
-  if (directory.recovering && !directory.deleted.contains(id) &&
+  if (directory.recovering && !has_deletion(directory, id) &&
       (found == directory.datasets.end() || found->second->id != id)) {
     throw Fault(FaultKind::conflict, "not_recovered",
                 fmt::format("the catalog is recovering, and that \"{}\" is not back yet: see `dlvr status`", name));

@@ -13,7 +13,7 @@
 namespace dlvr {
 namespace {
 
-constexpr Duration kGrantReuse = std::chrono::minutes(1);
+constexpr Duration kGrantReuse = std::chrono::minutes(1), kHearingPatience = std::chrono::seconds(3);
 
 Fault names_in_doubt() {
   return {FaultKind::conflict, "not_recovered",
@@ -44,6 +44,10 @@ Context::Context(Node& node, asio::thread_pool& prompt_workers, asio::thread_poo
       return member.is_live() && member.link->load.speed() > 0 && !notes.is_filling_in(id);
     });
   });
+  catalog.on_edition([this] {
+    if (hears_deletions_until_ == Time::max()) hears_deletions_until_ = Clock::now() + kHearingPatience;
+    if (!catalog.directory().recovering) note_deletions_heard();
+  });
   spawn(node.loop(), scrub_catalog(catalog, members, [this] { return directs(); }));
   spawn(node.loop(), keep_ready_marks(catalog, [this] { return directs(); }));
 }
@@ -63,7 +67,8 @@ Async<DatasetPtr> Context::find_dataset(std::string name, uint32_t timestep) {
 
 DatasetPtr Context::known_dataset(const std::string& name, uint32_t timestep) const {
   const auto found = catalog.directory().datasets.find(name);
-  if (found == catalog.directory().datasets.end()) throw denial(no_such_dataset(name));
+  if (found == catalog.directory().datasets.end() || catalog.directory().hidden.contains(found->second->id))
+    throw denial(no_such_dataset(name));
   if (is_in_doubt(*found->second)) throw names_in_doubt();
   if (const auto timesteps = found->second->description.timesteps; timestep >= timesteps) {
     throw denial({FaultKind::not_found, "no_such_timestep",
@@ -75,14 +80,16 @@ DatasetPtr Context::known_dataset(const std::string& name, uint32_t timestep) co
 
 bool Context::is_in_doubt(const DatasetEntry& dataset) const {
   const Directory& directory = catalog.directory();
-  const bool was_deleted = recollection.deleted.contains(dataset.id) && !directory.kept.contains(dataset.id);
-  return is_closed(directory, dataset) && (are_names_in_doubt(directory) || was_deleted);
+  return is_closed(directory, dataset) && are_names_in_doubt(directory);
+}
+
+bool Context::is_hearing_deletions() const {
+  const Directory& directory = catalog.directory();
+  return directory.recovering && !directory.is_lost && Clock::now() < hears_deletions_until_;
 }
 
 void Context::require_known_names() const {
-  const Directory& directory = catalog.directory();
-  const auto is_doubted = [this](const auto& entry) { return is_in_doubt(*entry.second); };
-  if (are_names_in_doubt(directory) || std::ranges::any_of(directory.datasets, is_doubted)) throw names_in_doubt();
+  if (are_names_in_doubt(catalog.directory())) throw names_in_doubt();
 }
 
 void Context::require_ready_known(const DatasetEntry& dataset, bool needs_all) const {

@@ -13,11 +13,6 @@
 
 namespace dlvr {
 
-// What a gateway's disk adds to a catalog that may have gone back. It is cleared once the catalog is sound.
-struct Recollection {
-  std::set<DatasetId> deleted;
-};
-
 // What all parts of the DataService work with.
 struct Context {
   // Frames can wait for `prompt_workers`, so long jobs go to `workers`.
@@ -27,10 +22,15 @@ struct Context {
   Async<DatasetPtr> find_dataset(std::string name);
   // The same, and the dataset must have this timestep.
   Async<DatasetPtr> find_dataset(std::string name, uint32_t timestep);
-  // The same, from the replica as it is. Every call finds its datasets through this, which refuses a name in doubt.
+  // The same, from the replica as it is. Every call finds its datasets through this, which refuses a name in doubt,
+  // and denies a hidden one.
   DatasetPtr known_dataset(const std::string& name, uint32_t timestep) const;
   // Whether it may have been deleted, and its name given to another.
   bool is_in_doubt(const DatasetEntry& dataset) const;
+  // A gateway that starts after a cold start has nothing but the holders to tell it that the catalog has gone back.
+  // So it serves only once a recovery has heard them, or they have had a few seconds.
+  bool is_hearing_deletions() const;
+  void note_deletions_heard() { hears_deletions_until_ = Time::min(); }
   // These throw "not_recovered". The second is for a call on a loaded dataset's first ready timestep, or on all of
   // them.
   void require_known_names() const;
@@ -62,7 +62,8 @@ struct Context {
   BlockWriter writer;
   Roster roster;
   NoteSender notes;
-  Recollection recollection;
+  // Its disk was empty, and it has seen no sound catalog since. So nothing here would show that one has gone back.
+  bool is_blank = false;
   // Before a change is confirmed. Returns once this gateway's disk has the present holders, revocations and deletions.
   std::function<Async<>()> await_memory;
   std::function<double()> link_bytes_per_s;  // What this gateway can take in, as measured.
@@ -72,6 +73,7 @@ struct Context {
   // Signing takes a millisecond of the loop, so grants are used again for a while.
   std::map<std::tuple<TimestepKey, int, std::optional<uint64_t>>, std::string> grants_;
   Time grants_expire_;
+  Time hears_deletions_until_ = Time::max();
 };
 
 // What a gateway that could not ask the catalog says in place of a denial. Clients then try another.

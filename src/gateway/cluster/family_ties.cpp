@@ -26,7 +26,7 @@ Async<> hand_on_family_ties(Catalog& catalog, std::string name) {
     std::optional<DatasetEntry> heir = next_heir(directory, name);
     if (!heir) return;
     if (is_closed(directory, *heir)) throw closed_meanwhile();
-    stamp(*heir, directory);
+    ++heir->edits;
     txn.puts.push_back({keys::kDatasets + heir->description.name, heir->encode()});
   };
   while (next_heir(catalog.directory(), name)) co_await catalog.edit(plan);

@@ -2,12 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/records/deletions.h"
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/base/hash.h"
-#include "common/net/grant.h"
 #include "common/net/time_slice.h"
-#include "common/node/authority_checksum.h"
 #include "gateway/cluster/newcomers.h"
 #include "gateway/cluster/stand_in_name.h"
 
@@ -18,20 +17,12 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTurn = 500ms;
 constexpr Duration kSpreadPatience = 2s, kIntroductionPatience = 15s, kLookAgain = 100ms;
-constexpr Duration kCallTimeout = 30s, kSignatureLifetime = 24h * 3650;
+constexpr Duration kCallTimeout = 30s;
 constexpr int kNotesForEachCall = 32;
-constexpr size_t kSignaturesForEachStep = 4;  // Each takes a millisecond of the loop.
 constexpr size_t kBytesForEachCall = 1 << 20;
 constexpr size_t kMaxControlBytes = 16 << 10;
 
 uint64_t checksum_of(const std::string& text) { return checksum(std::as_bytes(std::span(text))); }
-
-// A signature holds only under its authority, and while its gateway is not revoked. So it is renewed if either changes.
-uint64_t trust_checksum(Node& node) {
-  uint64_t sum = authority_checksum(node);
-  for (const std::string& name : node.config().revoked) sum += checksum_of(name);
-  return sum;
-}
 
 // A plain write-off risks no block, so that holder may yet return with an older catalog.
 bool is_loss_accepted(const Directory& directory, HolderId holder) {
@@ -46,8 +37,22 @@ Value value_or_zero(const google::protobuf::Map<uint64_t, Value>& values, Datase
 // Such a catalog may be a lost one's successor that has yet to hear of its data.
 bool is_unused(const Directory& directory) { return directory.datasets.empty() && directory.deleted.empty(); }
 
-bool outlives(const NotedDatasets& noted, DatasetId dataset, const DatasetStamp& deletion) {
-  return noted.described.contains(dataset) && !deletion.covers(noted.described.at(dataset).growth.stamp);
+bool knows_as_overruled(const NotedDatasets& noted, DatasetId dataset, uint64_t deletion) {
+  return noted.overruled.contains(dataset) && noted.overruled.at(dataset).contains(deletion);
+}
+
+// A holder that knows of another deletion, and that this one was overruled, knows of a later one. That must stay.
+bool knows(const NotedDatasets& noted, const record::Deletion& deletion) {
+  const auto found = noted.deletions.find(deletion.dataset());
+  return found != noted.deletions.end() &&
+         (found->second == deletion.id() || knows_as_overruled(noted, deletion.dataset(), deletion.id()));
+}
+
+void add_deletion(const record::Deletion& deletion, bool is_final, wire::DatasetNote& note) {
+  note.set_id(deletion.dataset());
+  note.set_deleted(true);
+  note.set_deletion(deletion.id());
+  note.set_only_hides(!is_final);
 }
 
 }  // namespace
@@ -60,22 +65,20 @@ Growth growth_of(const DatasetEntry& dataset) {
   const std::optional<Conversion>& conversion = dataset.description.conversion;
   std::set<double> fills;
   if (conversion && conversion->fills) fills.insert(conversion->fills->begin(), conversion->fills->end());
-  return {dataset.description.timesteps, dataset.stamp, static_cast<uint32_t>(fills.size())};
+  return {dataset.description.timesteps, dataset.edits, static_cast<uint32_t>(fills.size())};
 }
 
 NotedDatasets NotedDatasets::of(const wire::NotedDatasets& noted) {
   NotedDatasets all{.unreadable = {noted.unreadable().begin(), noted.unreadable().end()},
                     .has_gaps = noted.has_gaps(),
                     .is_refilling = noted.is_refilling()};
-  for (const DatasetId dataset : noted.deleted())
-    all.deleted[dataset] = from_wire(value_or_zero(noted.stamps(), dataset));
-  for (const DatasetId dataset : noted.deleted())
-    all.authorities[dataset] = value_or_zero(noted.authorities(), dataset);
+  for (const auto& [dataset, deletion] : noted.deletions()) all.deletions[dataset] = deletion;
+  all.deleted = {noted.deleted().begin(), noted.deleted().end()};
+  for (const auto& [dataset, ids] : noted.overruled()) all.overruled[dataset] = {ids.ids().begin(), ids.ids().end()};
   for (const auto& [dataset, version] : noted.described()) {
-    all.described[dataset] = {
-        {version, from_wire(value_or_zero(noted.stamps(), dataset)), value_or_zero(noted.fills(), dataset)},
-        value_or_zero(noted.times_digests(), dataset),
-        value_or_zero(noted.name_checksums(), dataset)};
+    all.described[dataset] = {{version, value_or_zero(noted.edits(), dataset), value_or_zero(noted.fills(), dataset)},
+                              value_or_zero(noted.times_digests(), dataset),
+                              value_or_zero(noted.name_checksums(), dataset)};
   }
   return all;
 }
@@ -83,22 +86,18 @@ NotedDatasets NotedDatasets::of(const wire::NotedDatasets& noted) {
 wire::DatasetNote note_of(const DatasetEntry& dataset) {
   wire::DatasetNote note;
   note.set_id(dataset.id);
-  note.set_name(dataset.description.name);
+  note.set_name(own_name(dataset));
   note.set_record(dataset.record);
   note.set_version(dataset.description.timesteps);
   note.set_fills(growth_of(dataset).fills);
-  *note.mutable_stamp() = to_wire(dataset.stamp);
+  note.mutable_edits()->add_counts(dataset.edits);
   note.set_times_digest(times_digest(dataset.description, dataset.description.timesteps));
   return note;
 }
 
 NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge,
                        std::function<bool()> is_sound)
-    : node_(node),
-      catalog_(catalog),
-      roster_(roster),
-      is_sound_(std::move(is_sound)),
-      authority_(trust_checksum(node)) {
+    : node_(node), catalog_(catalog), roster_(roster), is_sound_(std::move(is_sound)) {
   node.fleet().on_connect([this](const FleetMember& member) {
     noted_.erase(member.id);
     filling_in_.insert(member.id);
@@ -147,18 +146,41 @@ bool NoteSender::describes(const Noted& noted, const DatasetEntry& dataset) {
 
 bool NoteSender::needs(const Noted& noted, const DatasetEntry& dataset) {
   const auto found = noted.described.find(dataset.id);
-  // Its deletion is replaced only once a recovery has heard of it.
-  if (const auto deletion = noted.deleted.find(dataset.id); deletion != noted.deleted.end())
-    return !deletion->second.covers(dataset.stamp) && catalog_.directory().kept.contains(dataset.id);
   if (found == noted.described.end()) return true;
   const Noted::Description& has = found->second;
-  if (has.growth.timesteps > dataset.description.timesteps || !dataset.stamp.covers(has.growth.stamp) ||
-      has_other_times(has, dataset))
-    return false;
-  const bool is_renamed = has.name_checksum != 0 && has.name_checksum != checksum_of(dataset.description.name);
+  const Growth growth = growth_of(dataset);
+  if (Growth{has.growth.timesteps, has.growth.edits} > growth || has_other_times(has, dataset)) return false;
+  const bool is_renamed = has.name_checksum != 0 && has.name_checksum != checksum_of(own_name(dataset));
   const bool knows_better = is_renamed && is_guessed(dataset) && !is_guessed(dataset.id, has.name_checksum) &&
                             has.growth.timesteps == dataset.description.timesteps;
-  return !knows_better && (growth_of(dataset).is_ahead_of(has.growth) || is_renamed);
+  return !knows_better && (growth > has.growth || is_renamed);
+}
+
+// What the holder lacks of a dataset that is on record.
+std::optional<wire::DatasetNote> NoteSender::note_for(const Noted& noted, const DatasetEntry& dataset) {
+  const Directory& directory = catalog_.directory();
+  const auto hidden = directory.hidden.find(dataset.id);
+  const auto kept = directory.kept.find(dataset.id);
+  const bool is_marked = noted.deletions.contains(dataset.id);
+  bool lacks_decision = false;
+  if (hidden != directory.hidden.end()) {
+    lacks_decision = !knows(noted, hidden->second);
+  } else if (is_marked && (kept == directory.kept.end() || !kept->second.contains(noted.deletions.at(dataset.id)))) {
+    return std::nullopt;  // A recovery has yet to hear of that deletion.
+  } else if (kept != directory.kept.end()) {
+    const auto is_known = [&](uint64_t deletion) { return knows_as_overruled(noted, dataset.id, deletion); };
+    lacks_decision = is_marked || !std::ranges::all_of(kept->second, is_known);
+  }
+  const bool needs_description = needs(noted, dataset);
+  if (!needs_description && !lacks_decision) return std::nullopt;
+  wire::DatasetNote note = needs_description ? note_of(dataset) : wire::DatasetNote();
+  note.set_id(dataset.id);
+  if (hidden != directory.hidden.end()) {
+    const uint64_t id = lacks_decision ? hidden->second.id() : noted.deletions.at(dataset.id);
+    add_deletion(deletion_of(dataset.id, id), /*is_final=*/false, note);
+  }
+  if (kept != directory.kept.end()) note.mutable_overruled()->Add(kept->second.begin(), kept->second.end());
+  return note;
 }
 
 Async<bool> NoteSender::describe(HolderId holder, DatasetId dataset) {
@@ -221,14 +243,15 @@ void NoteSender::note_refilled(HolderId holder) {
   noted->second.edition = 0;
 }
 
-Async<> NoteSender::spare_outliving(HolderId holder, std::set<DatasetId>& deleted) {
+Async<> NoteSender::spare_kept(HolderId holder, std::set<DatasetId>& deleted) {
   if (deleted.empty()) co_return;
   const wire::KeepDatasetNotes no_notes;
   const auto reply = co_await roster_.call<wire::NotedDatasets>(holder, no_notes, Lane::control, kCallTimeout);
   const NotedDatasets noted = NotedDatasets::of(reply.message);
-  const std::map<DatasetId, DatasetStamp>& deletions = catalog_.directory().deleted;
+  const Directory& directory = catalog_.directory();
   std::erase_if(deleted, [&](DatasetId id) {
-    return !deletions.contains(id) || noted.unreadable.contains(id) || outlives(noted, id, deletions.at(id));
+    return !is_deleted_for_good(directory, id) || noted.unreadable.contains(id) ||
+           knows_as_overruled(noted, id, directory.deleted.at(id).id());
   });
 }
 
@@ -247,24 +270,14 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
            request.ByteSizeLong() < kBytesForEachCall;
   };
   for (const auto& [name, dataset] : catalog_.directory().datasets) {
-    if (needs(noted, *dataset) && may_add(dataset->id)) *request.add_notes() = note_of(*dataset);
+    std::optional<wire::DatasetNote> note = note_for(noted, *dataset);
+    if (note && may_add(dataset->id)) *request.add_notes() = std::move(*note);
   }
-  const size_t most_proofs = proofs_.size() + kSignaturesForEachStep;
-  for (const auto& [dataset, stamp] : catalog_.directory().deleted) {
-    // A note of 0.4.0, or from before a new site, proves nothing until it is signed.
-    const auto has = noted.deleted.find(dataset);
-    const bool is_known = has != noted.deleted.end() && has->second.covers(stamp) &&
-                          (has->second != stamp || noted.authorities.at(dataset) == authority_);
-    if (is_known || outlives(noted, dataset, stamp) || proofs_.size() == most_proofs || !may_add(dataset)) continue;
-    const record::Deletion deletion = deletion_of(dataset, stamp);
-    std::string& proof = proofs_[deletion.SerializeAsString()];
-    if (proof.empty()) proof = sign_grant(node_.endpoint().credentials(), deletion, kSignatureLifetime);
-    wire::DatasetNote& note = *request.add_notes();
-    note.set_id(dataset);
-    note.set_deleted(true);
-    *note.mutable_stamp() = deletion.stamp();
-    note.set_proof(proof);
-    note.set_authority(authority_);
+  for (const auto& [dataset, deletion] : catalog_.directory().deleted) {
+    const bool is_final =
+        is_deleted_for_good(catalog_.directory(), dataset) && !knows_as_overruled(noted, dataset, deletion.id());
+    const bool is_known = knows(noted, deletion) && (!is_final || noted.deleted.contains(dataset));
+    if (!is_known && may_add(dataset)) add_deletion(deletion, is_final, *request.add_notes());
   }
   if (is_sound && !request.notes().empty()) request.set_is_sound(true);
   if (is_sound && request.notes().empty()) request.set_closes_gaps(noted.has_gaps);

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "common/protocol/edits.h"
 #include "common/protocol/evidence.pb.h"
 #include "gateway/cluster/roster.h"
 
@@ -12,24 +13,18 @@ namespace dlvr {
 // Of the times of a dataset's first `timesteps`. 0 if it has no times.
 uint64_t times_digest(const Dataset& dataset, uint32_t timesteps);
 
-// How far a dataset's record has got. After a restore, each of two records can be ahead of the other.
+// How far a dataset's record has got.
 struct Growth {
-  bool is_ahead_of(const Growth& other) const {
-    return timesteps > other.timesteps || !other.stamp.covers(stamp) ||
-           (timesteps == other.timesteps && other.stamp.edits.empty() && fills > other.fills);
-  }
-  // Whether a merge of the two takes this one's description.
-  bool prevails_over(const Growth& other) const {
-    return timesteps == other.timesteps ? is_ahead_of(other) && stamp.covers(other.stamp) : timesteps > other.timesteps;
-  }
+  auto operator<=>(const Growth&) const = default;
+  bool is_ahead_of(const Growth& other) const { return *this > other; }
 
   uint32_t timesteps = 0;
-  DatasetStamp stamp;
+  uint64_t edits = 0;
   uint32_t fills = 0;
 };
 Growth growth_of(const DatasetEntry& dataset);
 inline Growth growth_of(const wire::DatasetNote& note) {
-  return {note.version(), from_wire(note.stamp()), note.fills()};
+  return {note.version(), from_wire(note.edits()), note.fills()};
 }
 
 // A holder's wire::NotedDatasets.
@@ -42,8 +37,9 @@ struct NotedDatasets {
   static NotedDatasets of(const wire::NotedDatasets& noted);
 
   std::map<DatasetId, Description> described;
-  std::map<DatasetId, DatasetStamp> deleted;  // With their stamps.
-  std::map<DatasetId, uint64_t> authorities;  // Under which those are signed.
+  std::map<DatasetId, uint64_t> deletions;            // The id of the one that it knows of each dataset.
+  std::set<DatasetId> deleted;                        // Of those, the ones that it was told were final.
+  std::map<DatasetId, std::set<uint64_t>> overruled;  // The ids of deletions.
   std::set<DatasetId> unreadable;
   bool has_gaps = false, is_refilling = false;
 };
@@ -73,8 +69,8 @@ class NoteSender {
   Async<> await_filled_in(Time deadline);  // The live holders.
   // An audit has found that the holder lacks no copy.
   void note_refilled(HolderId holder);
-  // Takes out of `deleted` the datasets that this holder knows to have outlived their deletions.
-  Async<> spare_outliving(HolderId holder, std::set<DatasetId>& deleted);
+  // Takes out of `deleted` the datasets whose deletions are not final, or that this holder knows to have been kept.
+  Async<> spare_kept(HolderId holder, std::set<DatasetId>& deleted);
 
  private:
   struct Noted : NotedDatasets {
@@ -87,6 +83,7 @@ class NoteSender {
   bool has_other_times(const Noted::Description& noted, const DatasetEntry& dataset);
   bool describes(const Noted& noted, const DatasetEntry& dataset);
   bool needs(const Noted& noted, const DatasetEntry& dataset);
+  std::optional<wire::DatasetNote> note_for(const Noted& noted, const DatasetEntry& dataset);
   bool is_up_to_date(HolderId holder, Revision edition) const;
   wire::KeepDatasetNotes missing(const Noted& noted);
   Async<> send_missing(HolderId holder);
@@ -102,10 +99,8 @@ class NoteSender {
   Catalog& catalog_;
   Roster& roster_;
   std::function<bool()> is_sound_;
-  const uint64_t authority_;
   bool was_sound_ = false;
-  std::map<std::string, std::string> proofs_;  // By the encoded deletion.
-  std::map<HolderId, Noted> noted_;            // As each holder has said, on its present connection.
+  std::map<HolderId, Noted> noted_;  // As each holder has said, on its present connection.
   std::map<std::pair<DatasetId, uint32_t>, uint64_t> times_digests_;  // By dataset and version.
   std::string holders_;  // A wire::HolderList without its digest. It is encoded once for all of them.
   uint64_t holders_digest_ = 0;

@@ -4,6 +4,7 @@
 
 #include "common/net/time_slice.h"
 #include "gateway/cluster/certificates.h"
+#include "gateway/cluster/hidden_datasets.h"
 #include "gateway/placement/census.h"
 
 namespace dlvr {
@@ -27,13 +28,15 @@ const char* state_of(const Roster::Member& member) {
   return !member.is_live() || member.link->load.speed() < kSlowShare * member.speed() ? "slow" : "up";
 }
 
+bool is_hidden(const Context& context, const BlockTable& block_table) {
+  return context.catalog.directory().hidden.contains(block_table.key().dataset);
+}
+
 std::map<std::string, DatasetStatus> datasets_by_name(const Context& context) {
-  std::map<DatasetId, uint64_t> disk_bytes;
-  for (const auto& [id, member] : context.roster.members()) {
-    for (const auto& [dataset, bytes] : member.dataset_bytes) disk_bytes[dataset] += member.has_failed() ? 0 : bytes;
-  }
+  std::map<DatasetId, uint64_t> disk_bytes = disk_bytes_by_dataset(context.roster);
   std::map<std::string, DatasetStatus> all;
   for (const auto& [name, dataset] : context.catalog.directory().datasets) {
+    if (context.catalog.directory().hidden.contains(dataset->id)) continue;
     const auto ready = static_cast<uint32_t>(context.catalog.replica().ready_timesteps(dataset->id).size());
     all[name] = {static_cast<uint32_t>(dataset->description.timesteps), ready, disk_bytes[dataset->id]};
   }
@@ -59,7 +62,8 @@ Async<Shortage> own_shortage(Context& context) {
     holders[id] = {down, part_time,
                    down && part_time && !member.has_failed_since(now - member.grace(context.grace_periods()))};
   }
-  const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
+  std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
+  std::erase_if(block_tables, [&](const BlockTable& table) { return is_hidden(context, table); });
   if (holders.empty() && std::ranges::none_of(block_tables, &BlockTable::has_vacancies)) co_return Shortage();
   const auto count = [&] { return count_shortage(block_tables, holders); };
   co_return co_await run_on(context.workers, count);
@@ -125,12 +129,14 @@ Async<ClusterStatus> cluster_status(Context& context) {
   ClusterStatus status{.catalog_up = is_current && context.catalog.is_up(),
                        .catalog_members = context.members.states(),
                        .catalog_seats = context.members.seats(),
-                       .datasets = directory.datasets.size(),
+                       .hidden_datasets = hidden_datasets(context).size(),
                        .blocks_counted = has_all_blocks,
                        .repair = repair};
-  for (const BlockTable& block_table : block_tables) status.blocks += block_table.saved_count();
+  for (const BlockTable& block_table : block_tables)
+    status.blocks += is_hidden(context, block_table) ? 0 : block_table.saved_count();
   status.catalog_room = {context.room.used_bytes(), context.room.limit_bytes(), context.room.is_full()};
   status.datasets_by_name = datasets_by_name(context);
+  status.datasets = status.datasets_by_name.size();
   status.policy = policy_of(context.node.config());
   status.certificates_expire = std::move(expiries);
   status.gateways_by_name = directory.gateway_urls;

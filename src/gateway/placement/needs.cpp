@@ -60,6 +60,7 @@ class NeedFinder {
     const Cubes cubes(block_table.geometry(), block_table.cluster_edge());
     const uint64_t bytes = block_bytes(block_table.geometry());
     const std::vector<Copy> spare_copies = view_.findings.spare.of(block_table.key());
+    const bool is_hidden = view_.hidden.contains(block_table.key().dataset);
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
       const int steady = kCopies - count(part_time_, replicas);
@@ -69,6 +70,7 @@ class NeedFinder {
       const std::vector<HolderId> spares =
           live_spares(std::ranges::equal_range(spare_copies, block, {}, &Copy::block), replicas);
       if (count(troubled_, replicas) == 0 && !lacks_steady && spares.empty()) {  // It only waits, as most do at night.
+        if (is_hidden && absent == kCopies) continue;
         found_.counts.blocks_short += 1;
         found_.counts.blocks_unreadable += absent == kCopies;
         found_.counts.blocks_short_for_now += only_waits(block_table, block, kCopies - absent);
@@ -77,6 +79,7 @@ class NeedFinder {
       CopyNeed need{&block_table, cubes.of(block), replicas};
       Places places = examine(block, bytes, spares, need);
       const size_t copies = need.sources.size();
+      if (is_hidden && copies == 0 && spares.empty()) continue;
       found_.counts.blocks_short += copies < kCopies;
       found_.counts.blocks_unreadable += copies == 0;
       found_.counts.blocks_short_for_now += only_waits(block_table, block, copies);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "catalog/records/families.h"
@@ -71,6 +72,7 @@ struct RepairView {
   int steady_homes = 1;  // That each block should have. See steady_homes_wanted().
   int64_t day = 0;       // Rises by one every 24 hours.
   Families families;
+  std::set<DatasetId> hidden;  // They are repaired, but a block of theirs that has no copy was deleted, and is no loss.
 };
 
 // Whether `holder` could take this place without sharing a group with the other two.

@@ -49,7 +49,7 @@ Async<std::vector<Timeline>> read_timelines(Context& context, DatasetId id, cons
   std::vector<Timeline> lines;
   if (on_record) lines.push_back({on_record});
   for (const auto& [version, holders] : std::views::reverse(found.described)) {
-    if (on_record && !version.growth.prevails_over(growth_of(*on_record)) &&
+    if (on_record && !version.growth.is_ahead_of(growth_of(*on_record)) &&
         version.times_digest == times_digest(on_record->description, version.growth.timesteps)) {
       continue;
     }
@@ -155,7 +155,7 @@ Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurve
   if (is_circular) standing = lines;
   const Timeline* newest = &standing.front();
   for (const Timeline& line : standing) {
-    if (growth_of(*line.dataset).prevails_over(growth_of(*newest->dataset))) newest = &line;
+    if (growth_of(*line.dataset).is_ahead_of(growth_of(*newest->dataset))) newest = &line;
   }
   const Dataset& longest = newest->dataset->description;
   uint32_t agreed = longest.timesteps;

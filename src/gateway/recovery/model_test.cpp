@@ -5,12 +5,13 @@
 
 #include <random>
 
+#include "catalog/records/deletions.h"
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "gateway/access/keepers.h"
 #include "gateway/cluster/newcomers.h"
-#include "gateway/recovery/deletion_verdict.h"
 #include "gateway/recovery/found_blocks.h"
+#include "gateway/recovery/recover_deletions.h"
 #include "gateway/recovery/verdict.h"
 
 namespace dlvr {
@@ -22,8 +23,7 @@ constexpr int kSteps = 40, kSeeds = 30000, kMostHolders = 10, kBlocks = 3;
 
 enum class OldRule {
   none,
-  deletion_covers_everything,
-  deletion_covers_earlier_clock_times,
+  recovered_deletion_destroys,
   write_off_lasts_for_ever,
   emptied_holder_is_a_witness,
   emptied_holder_is_whole_at_once,
@@ -36,9 +36,13 @@ using Block = std::pair<DatasetId, BlockId>;
 using Ids = std::set<HolderId>;
 
 struct Note {
-  bool is_deleted = false;
-  DatasetStamp stamp;
-  uint64_t epoch = 0;
+  void mark(uint64_t id) {
+    if (!deletion || !overruled.contains(id)) deletion = id;
+  }
+
+  std::optional<uint64_t> epoch;  // Of the dataset, if it is described.
+  std::optional<uint64_t> deletion;
+  std::set<uint64_t> overruled;
 };
 
 struct ModelHolder {
@@ -138,14 +142,12 @@ class History {
     return rule_ == OldRule::write_off_lasts_for_ever ? was_written_off(directory_, id)
                                                       : is_written_off(directory_, id);
   }
-  Ids counted() const {
-    return members([this](HolderId id) { return !is_given_up(id); });
-  }
 
-  bool are_enough_up() const {
+  bool are_enough_up(size_t least_groups = 1) const {
     std::vector<Keeper> keepers;
-    for (const HolderId id : counted()) keepers.push_back({group_of(id), Keeper::steady, holders_[id].is_up});
-    return is_kept_by_enough(keepers);
+    for (const HolderId id : members([](HolderId) { return true; }))
+      keepers.push_back({group_of(id), Keeper::steady, holders_[id].is_up});
+    return is_kept_by_enough(keepers, least_groups);
   }
 
   RecoveryVerdict verdict() const {
@@ -182,20 +184,12 @@ class History {
     return steps;
   }
 
-  void restamp(DatasetEntry& dataset) {
-    if (rule_ == OldRule::deletion_covers_everything) return;
-    if (rule_ != OldRule::deletion_covers_earlier_clock_times) return stamp(dataset, directory_);
-    const uint32_t clock = step_ + draw(2) * kSteps;  // One gateway's is fast.
-    dataset.stamp.edits[0] = std::max(dataset.stamp.edits[0] + 1, clock);
-  }
-
   void create() {
     if (catalog_.datasets.size() > 1 || (directory_.recovering && !verdict().knows_names)) return;
     DatasetEntry& dataset = catalog_.datasets[step_];
     dataset.id = step_;
     dataset.created = ++revision_;
     dataset.epoch = directory_.epoch;
-    restamp(dataset);
   }
 
   void upload() {
@@ -208,7 +202,6 @@ class History {
     if (directory_.recovering && !verdict().knows_leavers && rule_ != OldRule::leaver_takes_uploads) return;
     const std::vector<HolderId> homes = choose_homes();
     if (homes.size() < kCopies) return;
-    if (!dataset.stamp.edits.contains(directory_.generation)) restamp(dataset);
     spread();
     for (const HolderId home : homes) holders_[home].copies.emplace(block, step_);
     catalog_.blocks[block] = step_;
@@ -217,7 +210,6 @@ class History {
     require(has_written_off_ || !std::ranges::all_of(homes, has_left), "a block was saved on drained holders alone");
     confirmed_[block] = step_;
     first_homes_[block] = homes;
-    deleted_.erase(id);
   }
 
   std::vector<HolderId> choose_homes() {
@@ -233,18 +225,22 @@ class History {
 
   void remove() {
     if (catalog_.datasets.empty() || (directory_.is_lost && !verdict().knows_deletions)) return;
-    if (directory_.recovering && !verdict().knows_edits) return;
     const DatasetId id = one_of(catalog_.datasets).first;
-    record_deletion(id, catalog_.datasets.at(id).stamp.for_deletion_in(directory_.generation));
-    deleted_at_[id] = step_;
-    std::erase_if(confirmed_, [id](const auto& entry) { return entry.first.first == id; });
-    if (are_enough_up() && directory_.write_offs.holders().empty()) deleted_.insert(id);
-  }
-
-  void record_deletion(DatasetId id, DatasetStamp stamp) {
-    directory_.deleted[id] = std::move(stamp);
+    if (directory_.hidden.contains(id) && draw(2) == 0) return keep(id);
+    record::Deletion& deletion = directory_.deleted[id] = deletion_of(id, step_);
+    deletion.set_epoch(directory_.epoch);
+    directory_.hidden.erase(id);
     catalog_.datasets.erase(id);
     std::erase_if(catalog_.blocks, [id](const auto& entry) { return entry.first.first == id; });
+    std::erase_if(confirmed_, [id](const auto& entry) { return entry.first.first == id; });
+    if (are_enough_up(kCopies)) deleted_.insert(id);
+    spread();
+  }
+
+  void keep(DatasetId id) {
+    directory_.kept[id].insert(directory_.hidden.at(id).id());
+    directory_.hidden.erase(id);
+    deleted_.erase(id);
   }
 
   void edit_token() {
@@ -318,6 +314,10 @@ class History {
     catalog_ = one_of(backups_);
     has_images_ = draw(2) == 0;
     commit(has_images_ ? plan_check : plan_restore);
+    // Left out: see journal/hidden-deletions.md.
+    for (const auto& [id, deletion] : directory_.deleted) {
+      if (is_deleted_for_good(directory_, id)) in_images_.insert(deletion.id());
+    }
     switch_some();
   }
 
@@ -416,29 +416,42 @@ class History {
   }
 
   void recover_datasets() {
-    std::map<DatasetId, std::vector<DeletionWitness>> witnesses;
-    std::map<DatasetId, DatasetStamp> stamps;
+    std::map<DatasetId, HolderSurvey::OfDataset> survey;
     std::map<DatasetId, uint64_t> epochs;
     for (const HolderId holder : up()) {
       for (const auto& [id, note] : holders_[holder].notes) {
-        if (note.is_deleted) witnesses[id].push_back({group_of(holder), note.stamp, true});
-        if (!note.is_deleted) epochs[id] = note.epoch;
-        stamps[id].merge(note.is_deleted ? DatasetStamp() : note.stamp);
+        HolderSurvey::OfDataset& found = survey[id];
+        if (note.epoch) found.described[{}].push_back(holder);
+        if (note.epoch) epochs[id] = *note.epoch;
+        if (note.deletion) found.deleted[holder] = *note.deletion;
+        found.overruled.insert(note.overruled.begin(), note.overruled.end());
       }
+      for (const auto& [block, content] : holders_[holder].copies) survey[block.first].timesteps[0].push_back(holder);
     }
-    for (auto& [id, stamp] : stamps) {
-      if (directory_.deleted.contains(id) && directory_.deleted.at(id).covers(stamp)) continue;
-      if (catalog_.datasets.contains(id)) stamp.merge(catalog_.datasets.at(id).stamp);
-      if (judge_deletion(witnesses[id], stamp) == DeletionVerdict::holds) {
-        show_sign(nullptr);
-        record_deletion(id, proven_stamp(witnesses[id], stamp));
-      } else if (!catalog_.datasets.contains(id) || catalog_.datasets.at(id).stamp != stamp) {
-        const DatasetEntry found{.id = id, .stamp = stamp, .epoch = epochs[id]};
-        show_sign(&found);
-        directory_.deleted.erase(id);
-        catalog_.datasets[id] = found;
+    for (const auto& [id, found] : survey) {
+      for (const auto& [holder, deletion] : found.deleted) {
+        if (is_forgotten(directory_, deletion_of(id, deletion))) recover_deletion(deletion_of(id, deletion));
       }
+      if (catalog_.datasets.contains(id) || found.described.empty() || stays_deleted(directory_, id, found)) continue;
+      const DatasetEntry dataset{.id = id, .epoch = epochs[id]};
+      if (auto deleted = directory_.deleted.extract(id)) {
+        directory_.hidden.insert(std::move(deleted));
+        directory_.sealed.insert(id);
+      } else {
+        show_sign(&dataset);
+      }
+      catalog_.datasets[id] = dataset;
     }
+  }
+
+  void recover_deletion(record::Deletion deletion) {
+    const DatasetId id = deletion.dataset();
+    if (rule_ == OldRule::recovered_deletion_destroys) {
+      deletion.set_epoch(directory_.epoch);
+      catalog_.datasets.erase(id);
+    }
+    if (catalog_.datasets.contains(id)) show_sign(&catalog_.datasets.at(id));
+    (catalog_.datasets.contains(id) ? directory_.hidden : directory_.deleted)[id] = deletion;
   }
 
   void recover_blocks() {
@@ -485,17 +498,26 @@ class History {
     ModelHolder& holder = holders_[id];
     holder.known.insert(catalog_.members.begin(), catalog_.members.end());
     holder.leavers.insert(catalog_.leavers.begin(), catalog_.leavers.end());
-    for (const auto& [dataset, entry] : catalog_.datasets) holder.notes[dataset] = {false, entry.stamp, entry.epoch};
-    for (const auto& [dataset, stamp] : directory_.deleted) {
+    for (const auto& [dataset, entry] : catalog_.datasets) {
       Note& note = holder.notes[dataset];
-      if (note.is_deleted ? !note.stamp.covers(stamp) : stamp.covers(note.stamp)) note = {true, stamp};
+      note.epoch = entry.epoch;
+      if (note.deletion && directory_.has_overruled(deletion_of(dataset, *note.deletion))) note.deletion.reset();
+      if (directory_.hidden.contains(dataset)) note.mark(directory_.hidden.at(dataset).id());
+      if (directory_.kept.contains(dataset))
+        note.overruled.insert(directory_.kept.at(dataset).begin(), directory_.kept.at(dataset).end());
     }
-    std::erase_if(holder.copies, [&](const auto& copy) {
-      const DatasetId dataset = copy.first.first;
-      const bool is_dropped = holder.notes[dataset].is_deleted;
-      require(!is_dropped || copy.second < deleted_at_[dataset], "a deletion destroyed a later upload");
-      return is_dropped;
-    });
+    for (const auto& [dataset, deletion] : directory_.deleted) {
+      Note& note = holder.notes[dataset];
+      note.mark(deletion.id());
+      if (!is_deleted_for_good(directory_, dataset) || note.overruled.contains(deletion.id())) continue;
+      note.epoch.reset();
+      std::erase_if(holder.copies, [&](const auto& copy) {
+        const bool is_dropped = copy.first.first == dataset;
+        require(!is_dropped || copy.second < deletion.id() || in_images_.contains(deletion.id()),
+                "a deletion destroyed a later upload");
+        return is_dropped;
+      });
+    }
     if (directory_.recovering) return;
     holder.has_gaps = false;
     if (step_ == 1) holder.is_refilling = false;
@@ -518,7 +540,7 @@ class History {
     require(!directory_.recovering, "the recovery did not end with every holder up");
     require(has_all_blocks(), "a saved block did not come back");
     for (const DatasetId id : deleted_)
-      require(may_write_off_three_groups_ || !catalog_.datasets.contains(id), "a deletion was undone");
+      require(!catalog_.datasets.contains(id) || directory_.hidden.contains(id), "a deletion was undone");
     for (const int token : revoked_tokens_) require(!is_in_force(token), "a revoked token works");
   }
 
@@ -535,8 +557,8 @@ class History {
   // What users and the operator were told.
   std::map<Block, Fingerprint> confirmed_;
   std::map<Block, std::vector<HolderId>> first_homes_;
-  std::map<DatasetId, uint64_t> deleted_at_;  // The last step that asked for it.
   std::set<DatasetId> deleted_;
+  std::set<uint64_t> in_images_;  // Deletions that old images have brought back as final.
   std::set<int> revoked_tokens_;
   Ids drained_;
   Ids barely_known_;         // They were admitted while older holders of under three groups were up.
@@ -555,9 +577,9 @@ std::string first_broken_promise(OldRule rule, int seeds = kSeeds) {
 
 TEST(RecoveryModel, BreaksNoPromise) { EXPECT_EQ(first_broken_promise(OldRule::none, kSeeds / 6), ""); }
 
-TEST(RecoveryModel, FindsTheBugsOfOldRulesForDeletions) {
-  for (const OldRule rule : {OldRule::deletion_covers_everything, OldRule::deletion_covers_earlier_clock_times})
-    EXPECT_THAT(first_broken_promise(rule), HasSubstr("a deletion destroyed a later upload"));
+TEST(RecoveryModel, FindsUploadsThatARecoveredDeletionDestroys) {
+  EXPECT_THAT(first_broken_promise(OldRule::recovered_deletion_destroys),
+              HasSubstr("a deletion destroyed a later upload"));
 }
 
 TEST(RecoveryModel, FindsTheBugsOfOldRulesForEndingARecovery) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "catalog/records/deletions.h"
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/net/parallel.h"
@@ -44,13 +45,12 @@ class TimestepRecovery {
     FoundBlocks found = co_await run_on(context_.workers, choose);
     co_await mark_if_forgotten(found.rivals);
     note_rivals(found);
-    const bool may_lack_blocks =
-        context_.catalog.directory().is_lost || is_sealed(context_.catalog.directory(), *dataset_);
+    may_lack_blocks_ = context_.catalog.directory().is_lost || is_sealed(context_.catalog.directory(), *dataset_);
     if (!found.disputed.empty() && !is_asked && !is_sealed(context_.catalog.directory(), *dataset_))
       survey_.put_off.insert(holders.begin(), holders.end());
     const auto is_cut_short = [standings = home_standings(), unseen = unseen_groups(context_, survey_, report_)](
                                   const FoundBlock& block) { return !may_have_been_saved(block, standings, unseen); };
-    if (!may_lack_blocks) std::erase_if(found.clear, is_cut_short);
+    if (!may_lack_blocks_) std::erase_if(found.clear, is_cut_short);
     put_off_unproven(found.clear);
 
     co_await examine(found.clear);
@@ -107,7 +107,7 @@ class TimestepRecovery {
   void note_rivals(const FoundBlocks& found) {
     std::set<std::string> sides;
     for (const FoundBlock& content : found.rivals) {
-      if (content.has_receipt) survey_.rivals.insert(content.holders.begin(), content.holders.end());
+      if (content.has_receipt && !is_deleted()) survey_.rivals.insert(content.holders.begin(), content.holders.end());
       if (content.block == found.rivals.front().block) sides.insert(names_of(context_.roster, content.holders));
     }
     warn(found.disputed, sides.empty() ? "have only what failed uploads have left"
@@ -158,7 +158,7 @@ class TimestepRecovery {
     co_await settle_names(context_, survey_, report_);
   }
 
-  bool is_deleted() const { return context_.catalog.directory().deleted.contains(key_.dataset); }
+  bool is_deleted() const { return has_deletion(context_.catalog.directory(), key_.dataset); }
 
   std::string title() const { return fmt::format("{}, timestep {}", dataset_->description.name, key_.timestep); }
 
@@ -217,7 +217,7 @@ class TimestepRecovery {
                          .summary = packed->summary,
                          .hash = packed->hash,
                          .seams = packed->seams,
-                         .is_unproven = !found.has_receipt});
+                         .is_unproven = !found.has_receipt && !may_lack_blocks_});
     }
     return changes;
   }
@@ -228,6 +228,7 @@ class TimestepRecovery {
   const TimestepKey key_;
   HolderSurvey& survey_;
   RecoveryReport& report_;
+  bool may_lack_blocks_ = false;  // The catalog is known to have forgotten some.
   Testimonies heard_;
 };
 

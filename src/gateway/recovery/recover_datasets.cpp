@@ -4,9 +4,11 @@
 
 #include <ranges>
 
+#include "catalog/records/deletions.h"
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/protocol/convert.h"
+#include "gateway/access/deleting.h"
 #include "gateway/cluster/stand_in_name.h"
 #include "gateway/recovery/descriptions.h"
 #include "gateway/recovery/missing_holders.h"
@@ -28,15 +30,11 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
   std::vector<wire::DatasetNote> notes;
   for (auto& [id, found] : survey.datasets) {
     const Directory& directory = context.catalog.directory();
-    if (directory.deleted.contains(id) && directory.deleted.at(id).covers(found.merged_stamp())) continue;
+    if (stays_deleted(directory, id, found)) continue;
     const DatasetPtr on_record = directory.find(id);
     const DatasetPtr newest = co_await newest_description(context, id, survey, report);
     if (!newest) continue;
-    DatasetEntry merged = *newest;
-    merged.stamp.merge(found.merged_stamp());
-    if (on_record) merged.stamp.merge(on_record->stamp);
-    if (merged.stamp != newest->stamp) merged.record = merged.encode();
-    if (!on_record || growth_of(merged).is_ahead_of(growth_of(*on_record))) notes.push_back(note_of(merged));
+    if (!on_record || growth_of(*newest).is_ahead_of(growth_of(*on_record))) notes.push_back(note_of(*newest));
   }
   co_return notes;
 }
@@ -44,10 +42,6 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
 // Its blocks come later, and no upload may take their places meanwhile.
 void put_back(const Directory& directory, const std::string& name, const wire::DatasetNote& note, Txn& txn) {
   txn.puts.push_back({keys::kDatasets + name, note.record()});
-  if (directory.deleted.contains(note.id())) {
-    txn.deletes.push_back({keys::of(keys::kDeleted, note.id())});
-    txn.puts.push_back({keys::of(keys::kKept, note.id())});
-  }
   plan_sign(directory, *dataset_of(note, note.id()), txn);
   if (!directory.datasets.contains(name)) plan_closing(directory, txn);
 }
@@ -77,11 +71,11 @@ Async<> give_names_back(Context& context, Revocations& revocations, const Permit
   for (const auto& claim : claims) {
     const std::string& name = claim.first;
     if (claim.second.size() > 1 || context.catalog.directory().datasets.contains(name)) continue;
-    co_await revocations.settled("dataset/" + name);
+    co_await revocations.settled(subject_of_dataset(name));
     const std::function plan = [&](const Directory& directory, Txn& txn) {
       permit.require();
       const DatasetPtr dataset = directory.find(claim.second[0]);
-      if (!dataset || directory.datasets.contains(name) || revocations.is_pending("dataset/" + name)) return;
+      if (!dataset || directory.datasets.contains(name) || revocations.is_pending(subject_of_dataset(name))) return;
       txn.puts.push_back({keys::kDatasets + name, dataset->record});
       if (is_closed(directory, *dataset)) plan_closing(directory, txn);
       txn.deletes.push_back(
@@ -97,31 +91,28 @@ Async<> give_names_back(Context& context, Revocations& revocations, const Permit
 
 Async<> recover_datasets(Context& context, Revocations& revocations, const Permit& permit, HolderSurvey& survey,
                          RecoveryReport& report) {
-  const auto deleted_before = std::ssize(report.deleted);
-  co_await recover_deletions(context, revocations, permit, survey, report);
-  const std::optional freed = std::set(report.deleted.begin() + deleted_before, report.deleted.end());
+  co_await recover_deletions(context, permit, survey);
+  const std::optional freed = std::set(report.deleted.begin(), report.deleted.end());
   const std::vector<wire::DatasetNote> notes = co_await missing_notes(context, survey, report);
   for (const wire::DatasetNote& note : notes) {
-    // Of two that claim a name, the one that more holders know as deleted yields it.
     const bool is_contested = std::ranges::any_of(notes, [&](const wire::DatasetNote& other) {
-      return &other != &note && other.name() == note.name() &&
-             survey.datasets.at(other.id()).deleted.size() <= survey.datasets.at(note.id()).deleted.size();
+      return &other != &note && other.name() == note.name() && !has_deletion(context.catalog.directory(), other.id());
     });
-    co_await revocations.settled("dataset/" + note.name());
+    co_await revocations.settled(subject_of_dataset(note.name()));
     std::string name;
     const std::function plan = [&](const Directory& directory, Txn& txn) {
       permit.require();
-      const DatasetStamp noted = from_wire(note.stamp());
-      if (directory.deleted.contains(note.id()) && directory.deleted.at(note.id()).covers(noted)) return;
+      if (stays_deleted(directory, note.id(), survey.datasets.at(note.id()))) return;
+      if (directory.deleted.contains(note.id()))
+        return plan_hidden_return(directory, *dataset_of(note, note.id()), txn);
       if (const DatasetPtr shorter = directory.find(note.id())) {
         if (!growth_of(note).is_ahead_of(growth_of(*shorter))) return;
-        if (!noted.covers(shorter->stamp) ||
-            first_other_time(shorter->description, dataset_of(note, note.id())->description)) {
+        if (first_other_time(shorter->description, dataset_of(note, note.id())->description)) {
           throw Fault(FaultKind::conflict, "dataset_exists", shorter->description.name + " has grown meanwhile");
         }
         return put_back(directory, shorter->description.name, note, txn);
       }
-      if (revocations.is_pending("dataset/" + note.name())) {
+      if (revocations.is_pending(subject_of_dataset(note.name()))) {
         throw Fault(FaultKind::unavailable, "unsettled", note.name() + " is being deleted: try again");
       }
       const bool is_free = !is_contested && !directory.datasets.contains(note.name());
@@ -132,7 +123,6 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
     co_await context.catalog.edit(plan);
     if (!name.empty()) report.datasets.push_back(name);
   }
-  co_await keep_undeleted(context, survey, report);
   co_await give_names_back(context, revocations, permit, freed, report);
   co_await settle_names(context, survey, report);
   if (!notes.empty() || !freed->empty()) co_await context.notes.spread();

@@ -6,7 +6,7 @@
 
 namespace dlvr {
 
-// Repeats the deletions that the catalog has forgotten, and then records the datasets that it lacks, under their old
+// Records the deletions that the catalog has forgotten, and then records the datasets that it lacks, under their old
 // ids. A dataset whose name is taken or in doubt gets another. Takes out of the survey the blocks that were saved for
 // other times than the record gives.
 Async<> recover_datasets(Context& context, Revocations& revocations, const Permit& permit, HolderSurvey& survey,

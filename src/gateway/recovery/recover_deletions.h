@@ -1,3 +1,4 @@
+// What a recovery does about deletions. None of it drops a voxel: see catalog/records/deletions.h.
 #pragma once
 
 #include "gateway/access/permit.h"
@@ -6,17 +7,17 @@
 
 namespace dlvr {
 
-// Marks the catalog as lost if holders know of the deletion of a dataset that it has.
-Async<> note_forgotten_deletions(Catalog& catalog, const HolderSurvey& survey);
+// Hides the datasets on record whose deletions holders know of. That is a sign of a loss.
+Async<> hide_deleted(Context& context, Revocations& revocations, const Permit& permit, const HolderSurvey& survey,
+                     RecoveryReport& report);
 
-// Repeats those that hold: see deletion_verdict.h.
-Async<> recover_deletions(Context& context, Revocations& revocations, const Permit& permit, const HolderSurvey& survey,
-                          RecoveryReport& report);
+// Records the other deletions that holders know of. Takes a hidden dataset off the record if no holder has a block of
+// it.
+Async<> recover_deletions(Context& context, const Permit& permit, const HolderSurvey& survey);
 
-// Marks the datasets of the others as kept, once they are on record, so that their holders take copies of them again.
-Async<> keep_undeleted(Context& context, HolderSurvey& survey, const RecoveryReport& report);
-
-// Adds to the report those that no earlier one has had.
-Async<> report_kept(Catalog& catalog, RecoveryReport& report);
+// Whether holders know of a deletion of this dataset that the catalog has forgotten.
+bool has_forgotten_deletion(const Directory& directory, DatasetId id, const HolderSurvey::OfDataset& found);
+// Whether the dataset is deleted, and is not to come back as a hidden one.
+bool stays_deleted(const Directory& directory, DatasetId id, const HolderSurvey::OfDataset& found);
 
 }  // namespace dlvr

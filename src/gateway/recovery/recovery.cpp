@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/records/deletions.h"
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/base/secret.h"
@@ -20,7 +21,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kJoinsEndAfter = 4s;  // For holders that a catalog has forgotten: see holder/store/joiner.h.
-constexpr Duration kTurn = 50ms, kAskAgain = 250ms, kRetryPause = 5s, kFillingPatience = 3s;
+constexpr Duration kTurn = 50ms, kRetryPause = 5s, kFillingPatience = 3s;
 constexpr Duration kReadPatience = 10s, kWritePatience = 15s;  // Loaders wait 30 s for a gateway's answer.
 
 Fault still_recovering(std::string_view consequence, std::string_view remark) {
@@ -54,22 +55,6 @@ Async<> note_if_emptied(Catalog& catalog, const HolderSurvey& survey) {
     if (was_never_used(directory)) plan_loss(txn);
   };
   if (!survey.datasets.empty() && was_never_used(catalog.directory())) co_await catalog.edit(plan);
-}
-
-// Asks the holders whether the record of this dataset lacks an edit. False if one that is awaited does not answer.
-Async<bool> has_all_edits(Context& context, DatasetId id) {
-  const Permit permit = Permit::of_cluster();
-  co_await record_forgotten_holders(context, permit);
-  RecoveryReport report;
-  HolderSurvey survey = co_await survey_holders(context, report);
-  const Directory& directory = context.catalog.directory();
-  const DatasetPtr dataset = directory.find(id);
-  if (!dataset || !directory.recovering || directory.generation != survey.generation) co_return false;
-  record::Recovering state = *directory.recovering;
-  state.mutable_put_off()->Add(survey.answered.begin(), survey.answered.end());
-  state.mutable_with_gaps()->Add(survey.with_gaps.begin(), survey.with_gaps.end());
-  state.mutable_refilling()->Add(survey.refilling.begin(), survey.refilling.end());
-  co_return verdict_on(context, state).knows_edits && dataset->stamp.covers(survey.datasets[id].merged_stamp());
 }
 
 }  // namespace
@@ -148,7 +133,7 @@ Async<> Recovery::await_names() {
 Async<> Recovery::require_back(std::string name, uint32_t timestep, std::optional<DatasetId> id) {
   const Directory& directory = context_.catalog.directory();
   const auto is_settled = [&] {
-    if (!directory.recovering || (id && directory.deleted.contains(*id))) return true;
+    if (!directory.recovering || (id && has_deletion(directory, *id))) return true;
     const auto found = directory.datasets.find(name);
     if (found == directory.datasets.end()) return false;
     const DatasetEntry& dataset = *found->second;
@@ -179,16 +164,6 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
       throw still_recovering("the holders that are up may have been drained", remark());
     }
   }
-  const std::function plan = [&](const Directory& now, Txn& txn) {
-    const DatasetPtr latest = now.find(dataset->id);
-    if (!latest || latest->stamp.edits.contains(now.generation) || is_sealed(now, *latest)) return;
-    if (now.is_lost && is_closed(now, *latest)) throw closed_meanwhile();
-    DatasetEntry stamped = *latest;
-    stamp(stamped, now);
-    txn.puts.push_back({keys::kDatasets + stamped.description.name, stamped.encode()});
-    context_.room.claim(txn.puts.back().value.size());
-  };
-  if (!dataset->stamp.edits.contains(directory.generation)) co_await context_.catalog.edit(plan);
 }
 
 Async<> Recovery::require_known_names() {
@@ -196,23 +171,6 @@ Async<> Recovery::require_known_names() {
   co_await inspector_.await_idle();
   co_await await_listing(deadline);
   if (!verdict().knows_names) throw still_recovering("a forgotten dataset may have that name", remark());
-}
-
-Async<> Recovery::require_known_edits(std::string name) {
-  const Directory& directory = context_.catalog.directory();
-  const auto are_known = [&] {
-    const auto found = directory.datasets.find(name);
-    return found == directory.datasets.end() || !is_closed(directory, *found->second) || verdict().knows_edits;
-  };
-  co_await inspector_.await_idle();
-  for (const Time deadline = Clock::now() + kReadPatience; !are_known(); co_await sleep_for(kAskAgain)) {
-    if (Clock::now() >= deadline || !is_listing())
-      throw still_recovering("an upload that it has forgotten could undo this deletion", remark());
-    if (are_holders_joining()) continue;
-    // A pass counts holders as heard only once it has read their blocks, which can take hours.
-    const bool has_all = co_await has_all_edits(context_, directory.datasets.at(name)->id);
-    if (has_all) co_return;
-  }
 }
 
 bool Recovery::are_holders_joining() const { return Clock::now() < holders_changed_ + kJoinsEndAfter; }
@@ -236,7 +194,6 @@ Async<> Recovery::run() {
 Async<> Recovery::make_passes(std::optional<Permit> asked) {
   try {
     for (bool is_done = false; !is_done;) is_done = co_await make_pass(asked);
-    if (asked) co_await report_kept(context_.catalog, progress_);
     if (asked) co_await context_.notes.await_filled_in(filled_in_by_);
     trouble_.clear();
   } catch (const Fault& fault) {
@@ -247,15 +204,12 @@ Async<> Recovery::make_passes(std::optional<Permit> asked) {
   if (!asked) co_return;
   asked_.reset();
   report_ = std::exchange(progress_, {});
-  for (const std::string& name : report_.kept)
-    report_.warnings.push_back(
-        name +
-        ": holders say that it was deleted, but it has been changed since or they cannot prove it, so it is kept");
   report_.failure = trouble_;
   report_.state = trouble_.empty() ? "done" : "failed";
   report_.awaited_holders = verdict().awaited;
   report_.awaits_list = verdict().setback == Setback::unlisted;
   for (const auto& [name, dataset] : context_.catalog.directory().datasets) {
+    if (context_.catalog.directory().hidden.contains(dataset->id)) continue;
     if (is_sealed(context_.catalog.directory(), *dataset)) report_.sealed.push_back(name);
   }
   warn_of_holders_kept_out(context_.catalog.directory(), report_);
@@ -280,7 +234,7 @@ Async<bool> Recovery::make_pass(const std::optional<Permit>& asked) {
     survey.preferred = preferred->second.id();
   co_await adopt_if_shared(context_.catalog, survey);
   co_await note_if_emptied(context_.catalog, survey);
-  co_await note_forgotten_deletions(context_.catalog, survey);
+  co_await hide_deleted(context_, revocations_, permit, survey, progress_);
   if (are_holders_joining() && (directory.is_lost || has_newer_datasets(directory, survey))) {
     co_await sleep_for(holders_changed_ + kJoinsEndAfter - Clock::now());
     co_return false;

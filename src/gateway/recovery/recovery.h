@@ -33,13 +33,11 @@ class Recovery {
   // unavailable Fault.
   Async<> require_back(std::string name, uint32_t timestep, std::optional<DatasetId> id = std::nullopt);
   // These two wait a while for the holders that are up, and then throw an unavailable Fault. The first is before adding
-  // to a dataset, and lets a repeat of what is on record pass unless a loss is known. It stamps the dataset.
+  // to a dataset, and lets a repeat of what is on record pass unless a loss is known.
   // The second is before creating
   // one. Catch up with the catalog first.
   Async<> require_open(DatasetPtr dataset, bool is_repeat = false);
   Async<> require_known_names();
-  // The same before a deletion, which covers only the edits that the catalog has heard of.
-  Async<> require_known_edits(std::string name);
 
  private:
   RecoveryVerdict verdict() const;

@@ -6,6 +6,7 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "gateway/cluster/stand_in_name.h"
+#include "gateway/recovery/recover_deletions.h"
 
 namespace dlvr {
 namespace {
@@ -14,12 +15,6 @@ constexpr size_t kHoldersAtOnce = 64, kHoldersNamed = 6;
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
 }  // namespace
-
-DatasetStamp HolderSurvey::OfDataset::merged_stamp() const {
-  DatasetStamp merged;
-  for (const auto& [version, holders] : described) merged.merge(version.growth.stamp);
-  return merged;
-}
 
 Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   const wire::KeepDatasetNotes no_notes;
@@ -34,7 +29,8 @@ Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
     (refused.contains(key) ? survey.refused : survey.superseded).insert(key);
   for (const BlockKey& key : from_wire(marked.message.withdrawn())) survey.withdrawn.emplace(holder, key);
   const NotedDatasets notes = NotedDatasets::of(noted.message);
-  for (const auto& [dataset, stamp] : notes.deleted) survey.datasets[dataset].deleted[holder] = stamp;
+  for (const auto& [dataset, deletion] : notes.deletions) survey.datasets[dataset].deleted[holder] = deletion;
+  for (const auto& [dataset, ids] : notes.overruled) survey.datasets[dataset].overruled.insert(ids.begin(), ids.end());
   for (const auto& [dataset, note] : notes.described) {
     if (!is_guessed(dataset, note.name_checksum))
       survey.datasets[dataset].described[{note.growth, note.times_digest}].push_back(holder);
@@ -90,13 +86,12 @@ bool has_newer_datasets(const Directory& directory, const HolderSurvey& survey) 
   for (const auto& [name, dataset] : directory.datasets) on_record[dataset->id] = growth_of(*dataset);
   return std::ranges::any_of(survey.datasets, [&](const auto& entry) {
     const auto& [id, found] = entry;
-    if (!on_record.contains(id))
-      return !directory.deleted.contains(id) || !directory.deleted.at(id).covers(found.merged_stamp());
+    if (!on_record.contains(id)) return !stays_deleted(directory, id, found);
     const auto is_ahead = [&](const auto& note) {
       // Not by its fills, since 0.4.0 counted a repeated one twice.
-      return Growth{note.first.growth.timesteps, note.first.growth.stamp}.is_ahead_of(on_record.at(entry.first));
+      return Growth{note.first.growth.timesteps, note.first.growth.edits}.is_ahead_of(on_record.at(entry.first));
     };
-    return !found.deleted.empty() || std::ranges::any_of(found.described, is_ahead);
+    return has_forgotten_deletion(directory, id, found) || std::ranges::any_of(found.described, is_ahead);
   });
 }
 

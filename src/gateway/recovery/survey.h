@@ -2,7 +2,6 @@
 
 #include <map>
 #include <set>
-#include <tuple>
 #include <vector>
 
 #include "common/protocol/recovery_report.h"
@@ -15,16 +14,13 @@ struct HolderSurvey {
   struct Version {
     Growth growth;
     uint64_t times_digest = 0;
-    // Any order will do.
-    auto key() const { return std::tie(growth.timesteps, growth.stamp.edits, growth.fills, times_digest); }
-    bool operator<(const Version& other) const { return key() < other.key(); }
+    auto operator<=>(const Version&) const = default;
   };
 
   struct OfDataset {
-    DatasetStamp merged_stamp() const;  // Of all descriptions.
-
     std::map<Version, std::vector<HolderId>> described;   // The holders whose notes say so.
-    std::map<HolderId, DatasetStamp> deleted;             // With the stamp that each one's note covers.
+    std::map<HolderId, uint64_t> deleted;                 // The id of the deletion that each knows of.
+    std::set<uint64_t> overruled;                         // The ids of deletions that some know as overruled.
     std::map<uint32_t, std::vector<HolderId>> timesteps;  // The holders that have blocks of each.
   };
 

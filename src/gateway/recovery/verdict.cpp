@@ -71,7 +71,6 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, Setback 
   // Every holder that is up is told of a new dataset. A deletion needs only most of them, in whatever groups.
   verdict.knows_names = has_heard_enough || would_show_any_block;
   const bool awaits_nobody = would_show_any_block && verdict.awaited.empty() && verdict.to_list.empty();
-  verdict.knows_edits = std::ranges::none_of(holders, is_unheard) && verdict.need_accepting.empty();
   verdict.knows_leavers = !could_have_all_copies(holders, may_yet_tell);
   // It must meet each of the quorums in access/keepers.h. An old catalog's absences tell nothing of later ones.
   std::vector<HolderStanding> steady;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/records/deletions.h"
 #include "catalog/records/keys.h"
 #include "common/net/parallel.h"
 #include "common/net/time_slice.h"
@@ -35,7 +36,7 @@ Async<Audit> list_mismatches(Context& context, HolderId holder, const Digests& r
     if (!directory.find(dataset) && !directory.deleted.contains(dataset)) audit.of_unknown_datasets += digest.count();
   }
   for (const auto& [dataset, bytes] : totals.dataset_bytes()) {
-    if (directory.deleted.contains(dataset)) audit.deleted.insert(dataset);
+    if (is_deleted_for_good(directory, dataset)) audit.deleted.insert(dataset);
   }
   for (const auto& [key, difference] : differences) {
     if (difference == 0) continue;
@@ -83,7 +84,7 @@ Async<std::vector<BlockKey>> take_needed(Context& context, HolderId holder, cons
 
 // Runs after the fence. Gives what to set aside.
 Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit) {
-  co_await context.notes.spare_outliving(holder, audit.deleted);
+  co_await context.notes.spare_kept(holder, audit.deleted);
   wire::DropData drop;
   drop.mutable_datasets()->Add(audit.deleted.begin(), audit.deleted.end());
   wire::SetAside aside;

@@ -1,7 +1,7 @@
 // Checks holders' disks against the catalog, and clears away what is not needed.
 //
 // No record that is missing, old or wrong destroys a copy. Dropping one takes positive evidence: a record of its
-// dataset's deletion, or three other holders that have just read the saved block back. Anything else is set aside.
+// deletion of this epoch, or three other holders that have just read the saved block back. Anything else is set aside.
 //
 // Neither step can race a commit, however long any message or process is held up. A copy is recorded only if its holder
 // confirmed it after the latest fence that names that holder (gateway/blocks/recording.h). So:

@@ -35,7 +35,8 @@ Auditor::Auditor(Context& context, std::function<void()> on_findings)
     wake_.notify_all();
   });
   context.catalog.on_edition([this] {
-    const size_t deleted = context_.catalog.directory().deleted.size();
+    uint64_t deleted = 0;  // It changes with each deletion, also of a dataset that had one.
+    for (const auto& [dataset, deletion] : context_.catalog.directory().deleted) deleted += deletion.id();
     const Revision recovered = context_.catalog.directory().recovered_revision;
     if (std::exchange(deleted_datasets_, deleted) != deleted) due_.clear();
     if (std::exchange(recovered_, recovered) == recovered) return;

@@ -53,7 +53,7 @@ class Auditor {
   RetryDelays<HolderId> failed_;  // Each try raises a fence, which holds up commits.
   Time quiet_until_;              // No audit begins before then.
   Time next_recheck_;
-  size_t deleted_datasets_ = 0;
+  uint64_t deleted_datasets_ = 0;
   Revision recovered_ = 0;
   Signal wake_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/records/deletions.h"
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "common/base/hash.h"
@@ -55,7 +56,9 @@ std::string obstacle(const Context& context) {
   const record::Repair& repair = context.catalog.directory().repair;
   if (awaits_holders(context.catalog.directory())) return "waiting for `dlvr recover`, since the catalog was lost";
   if (repair.copies_stuck() > 0) return "no holder can take some copies: add one, or make room";
-  if (repair.copies_to_make() > 0 || repair.blocks_short() == 0) return {};
+  if (repair.copies_to_make() > 0) return {};
+  if (repair.blocks_short() == 0 && context.catalog.directory().hidden.empty()) return {};
+  if (repair.blocks_short() == 0) return "a hidden dataset may have blocks with no copy left: see `dlvr hidden list`";
   if (!context.catalog.directory().is_lost) return "waiting for holders that are down";
   return "waiting for holders that are down, or for `dlvr recover`, since the catalog may have forgotten a deletion";
 }
@@ -106,7 +109,9 @@ Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId
     const auto note = co_await context.roster.call<wire::DatasetNote>(leaver, question, Lane::bulk, kCallTimeout);
     const DatasetPtr on_record = context.catalog.directory().find(dataset);
     if (on_record && !growth_of(note.message).is_ahead_of(growth_of(*on_record))) co_return;
-    *notes.add_notes() = note.message;
+    wire::DatasetNote& handed = *notes.add_notes() = note.message;
+    handed.set_only_hides(handed.deleted());  // A holder's word neither ends a dataset nor overrules its deletion.
+    handed.clear_overruled();
   } catch (const Fault& fault) {
     if (fault.kind != FaultKind::not_found) throw;
   }
@@ -309,7 +314,7 @@ Async<DrainProgress> check_disk(Context& context, const Roster::Member& member) 
   std::vector<Legacy> legacies;
   for (const wire::BlockSet& listed : inventory.listed()) {
     const TimestepKey of = from_wire(listed.of());
-    if (context.catalog.directory().deleted.contains(of.dataset)) continue;
+    if (is_deleted_for_good(context.catalog.directory(), of.dataset)) continue;
     const BlockTable* known = whole_replica(context).find(of);
     std::map<CopyStanding, std::vector<BlockKey>> sorted;
     for (const BlockKey& key : from_wire(listed)) sorted[standing_of(known, member.id(), key)].push_back(key);

@@ -30,6 +30,7 @@ RepairView view_cluster(const Context& context, const Absences& absences, Findin
                   .day = std::chrono::milliseconds(unix_ms(Clock::now())) / std::chrono::days(1)};
   view.steady_homes = steady_homes_wanted(view.holders);
   view.families = Families(context.catalog.directory());
+  for (const auto& [id, deletion] : context.catalog.directory().hidden) view.hidden.insert(id);
   return view;
 }
 

@@ -82,6 +82,7 @@ void RegionDirector::report(ClusterStatus& cluster) {
   }
   if (block_bytes > 0) status.share_of_block_bytes = status.bytes / block_bytes;
   for (const auto& [name, dataset] : context_.catalog.directory().datasets) {
+    if (context_.catalog.directory().hidden.contains(dataset->id)) continue;
     cluster.datasets_by_name[name].coarse_copies = by_dataset[dataset->id].built;
     cluster.datasets_by_name[name].coarse_copies_wanted = by_dataset[dataset->id].wanted;
   }

@@ -4,6 +4,7 @@
 
 #include "common/base/fault.h"
 #include "common/base/hash.h"
+#include "common/protocol/edits.h"
 #include "holder/store/note_file.h"
 
 namespace dlvr {
@@ -11,21 +12,67 @@ namespace {
 
 std::string name_of(DatasetId dataset) { return fmt::format("{:016x}{}", dataset, DatasetNotes::kSuffix); }
 
-}  // namespace
+bool is_final_deletion(const wire::DatasetNote& note) { return note.deleted() && !note.only_hides(); }
 
-DatasetNotes::Outline DatasetNotes::outline_of(const wire::DatasetNote& note) {
-  return {note.deleted(),          note.version(),      note.fills(),
-          from_wire(note.stamp()), note.times_digest(), checksum(std::as_bytes(std::span(note.name()))),
-          note.authority()};
+bool overrules(const wire::DatasetNote& note, uint64_t deletion) {
+  return std::ranges::count(note.overruled(), deletion) > 0;
 }
 
-bool DatasetNotes::Outline::gives_way_to(const Outline& other) const {
-  if (deleted && other.deleted && other.stamp == stamp) return other.authority != authority;  // It is signed anew.
-  if (deleted) return !stamp.covers(other.stamp);
-  if (other.deleted) return other.stamp.covers(stamp);
-  return other.version >= version && other.stamp.covers(stamp) &&
-         (other.version > version || other.stamp != stamp || other.fills > fills ||
-          other.name_checksum != name_checksum);
+bool describes_better(const wire::DatasetNote& told, const wire::DatasetNote& own) {
+  const std::pair theirs(told.version(), from_wire(told.edits())), ours(own.version(), from_wire(own.edits()));
+  return theirs > ours || (theirs == ours && (told.fills() > own.fills() || told.name() != own.name()));
+}
+
+// The deletions in the note that results.
+wire::DatasetNote decisions_of(const wire::DatasetNote& own, const wire::DatasetNote& told) {
+  wire::DatasetNote note;
+  std::set<uint64_t> overruled(own.overruled().begin(), own.overruled().end());
+  overruled.insert(told.overruled().begin(), told.overruled().end());
+  note.mutable_overruled()->Add(overruled.begin(), overruled.end());
+  if (told.deleted() || (own.deleted() && !overrules(told, own.deletion()))) {
+    const wire::DatasetNote& latest = told.deleted() ? told : own;
+    note.set_deleted(true);
+    note.set_deletion(latest.deletion());
+    note.set_only_hides(latest.only_hides() || overruled.contains(latest.deletion()));
+  }
+  return note;
+}
+
+}  // namespace
+
+DatasetNotes::Outline DatasetNotes::outline_of(wire::DatasetNote note) {
+  const bool has_record = !note.record().empty();
+  std::string().swap(*note.mutable_record());
+  note.DiscardUnknownFields();  // Earlier releases signed deletions.
+  return {std::move(note), has_record};
+}
+
+void DatasetNotes::merge(const wire::DatasetNote& told) {
+  const auto found = outlines_.find(told.id());
+  const Outline own = found == outlines_.end() ? Outline() : found->second;
+  const wire::DatasetNote decisions = decisions_of(own.note, told);
+  const bool takes_record =
+      !is_final_deletion(decisions) && !told.record().empty() && (!own.has_record || describes_better(told, own.note));
+  if (!takes_record && decisions.SerializeAsString() == decisions_of({}, own.note).SerializeAsString()) return;
+  wire::DatasetNote note;
+  if (takes_record) {
+    note = told;
+  } else if (own.has_record && !is_final_deletion(decisions)) {
+    const NoteState state = load_note(disk_, name_of(told.id()), note);
+    if (state == NoteState::unreadable) throw Fault(FaultKind::unavailable, "disk_failed", "a note cannot be read");
+    if (state != NoteState::sound) {
+      note.Clear();
+      has_met_damage_ = true;
+    }
+  }
+  note.set_id(told.id());
+  note.set_deleted(decisions.deleted());
+  note.set_deletion(decisions.deletion());
+  note.set_only_hides(decisions.only_hides());
+  *note.mutable_overruled() = decisions.overruled();
+  write_note(disk_, name_of(told.id()), note);
+  outlines_[told.id()] = outline_of(std::move(note));
+  unread_.erase(told.id());
 }
 
 std::vector<DatasetId> DatasetNotes::list(Disk& disk) {
@@ -60,26 +107,21 @@ wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request) {
   const std::lock_guard lock(mutex_);
   load_unread();
   for (const wire::DatasetNote& note : request.notes()) {
-    const Outline outline = outline_of(note);
-    if (unread_.contains(note.id()) && !request.is_sound()) continue;
-    if (outlines_.contains(note.id()) && !outlines_.at(note.id()).gives_way_to(outline)) continue;
-    write_note(disk_, name_of(note.id()), note);
-    outlines_[note.id()] = outline;
-    unread_.erase(note.id());
+    if (!unread_.contains(note.id()) || request.is_sound()) merge(note);
   }
   wire::NotedDatasets noted;
   noted.mutable_unreadable()->Add(unread_.begin(), unread_.end());
   for (const auto& [dataset, outline] : outlines_) {
-    if (!outline.stamp.edits.empty()) (*noted.mutable_stamps())[dataset] = to_wire(outline.stamp);
-    if (outline.deleted) {
-      noted.add_deleted(dataset);
-      (*noted.mutable_authorities())[dataset] = outline.authority;
-      continue;
-    }
-    (*noted.mutable_described())[dataset] = outline.version;
-    (*noted.mutable_name_checksums())[dataset] = outline.name_checksum;
-    if (outline.fills != 0) (*noted.mutable_fills())[dataset] = outline.fills;
-    if (outline.times_digest != 0) (*noted.mutable_times_digests())[dataset] = outline.times_digest;
+    const wire::DatasetNote& note = outline.note;
+    if (note.deleted()) (*noted.mutable_deletions())[dataset] = note.deletion();
+    if (is_final_deletion(note)) noted.add_deleted(dataset);
+    if (!note.overruled().empty()) *(*noted.mutable_overruled())[dataset].mutable_ids() = note.overruled();
+    if (!outline.has_record) continue;
+    (*noted.mutable_described())[dataset] = note.version();
+    (*noted.mutable_name_checksums())[dataset] = checksum(std::as_bytes(std::span(note.name())));
+    if (const uint64_t edits = from_wire(note.edits())) (*noted.mutable_edits())[dataset] = edits;
+    if (note.fills() != 0) (*noted.mutable_fills())[dataset] = note.fills();
+    if (note.times_digest() != 0) (*noted.mutable_times_digests())[dataset] = note.times_digest();
   }
   return noted;
 }

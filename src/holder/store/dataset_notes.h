@@ -6,13 +6,12 @@
 #include <set>
 
 #include "common/protocol/evidence.pb.h"
-#include "common/protocol/stamp.h"
 #include "common/volume/keys.h"
 #include "holder/store/disk.h"
 
 namespace dlvr {
 
-// A holder's copy of each dataset's description, or of the fact that it was deleted. Thread-safe.
+// A holder's copy of each dataset's description, and of what it knows about its deletion. Thread-safe.
 class DatasetNotes {
  public:
   static constexpr std::string_view kSuffix = ".dataset";
@@ -26,8 +25,8 @@ class DatasetNotes {
   // Whether it has left one out since this was last asked.
   bool take_damage() { return has_met_damage_.exchange(false); }
 
-  // A description gives way to one that is behind it in nothing, or to a deletion that covers its stamp. A deletion
-  // gives way to any stamp that it does not cover. Tries the unreadable notes again.
+  // A description gives way to one that is ahead of it, or to a final deletion that is not known to be overruled. A
+  // deletion gives way to another, or to being overruled. Tries the unreadable notes again.
   wire::NotedDatasets keep(const wire::KeepDatasetNotes& request);
 
   // Throws a not_found Fault if it has no good note.
@@ -35,14 +34,11 @@ class DatasetNotes {
 
  private:
   struct Outline {
-    bool gives_way_to(const Outline& other) const;
-
-    bool deleted = false;
-    uint32_t version = 0, fills = 0;
-    DatasetStamp stamp;
-    uint64_t times_digest = 0, name_checksum = 0, authority = 0;
+    wire::DatasetNote note;  // Without its record.
+    bool has_record = false;
   };
-  static Outline outline_of(const wire::DatasetNote& note);
+  static Outline outline_of(wire::DatasetNote note);
+  void merge(const wire::DatasetNote& told);
   void load_unread();
 
   Disk& disk_;

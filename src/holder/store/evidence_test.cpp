@@ -74,33 +74,55 @@ TEST(DatasetNotes, ANewNameReplacesTheSameVersion) {
   EXPECT_EQ(notes.read(7).name(), "name2");
 }
 
-TEST(DatasetNotes, ADeletionCoversOnlyTheStampsThatItKnew) {
-  FaultyDisk disk;
-  DatasetNotes notes(disk);
-  const auto is_deleted_after = [&](bool deleted, uint32_t edits, uint64_t generation = 1) {
-    wire::KeepDatasetNotes request = note_of(7, 1, "", deleted);
-    *request.mutable_notes(0)->mutable_stamp() = to_wire(DatasetStamp{{{generation, edits}}});
-    return !notes.keep(request).deleted().empty();
-  };
-  EXPECT_TRUE(is_deleted_after(true, 5));
-  EXPECT_TRUE(is_deleted_after(false, 5));
-  EXPECT_FALSE(is_deleted_after(false, 6));
-  EXPECT_FALSE(is_deleted_after(true, 5));
-  EXPECT_TRUE(is_deleted_after(true, 6));
-  EXPECT_FALSE(is_deleted_after(false, 1, 2));
-  EXPECT_FALSE(is_deleted_after(false, 1000));
-  EXPECT_FALSE(is_deleted_after(true, 1000));
+wire::KeepDatasetNotes deletion_note(uint64_t deletion, bool only_hides) {
+  wire::KeepDatasetNotes request = note_of(7, 0, "", true);
+  request.mutable_notes(0)->set_deletion(deletion);
+  request.mutable_notes(0)->set_only_hides(only_hides);
+  return request;
 }
 
-TEST(DatasetNotes, ADeletionOfAnEarlierReleaseOrSiteIsSignedAnew) {
+wire::KeepDatasetNotes overruling(uint64_t deletion) {
+  wire::KeepDatasetNotes request = note_of(7, 0, "");
+  request.mutable_notes(0)->add_overruled(deletion);
+  return request;
+}
+
+TEST(DatasetNotes, ADeletionThatOnlyHidesKeepsTheDescriptionAndTheReceipts) {
+  FaultyDisk disk;
+  DatasetNotes(disk).keep(note_of(7, 1, "first"));
+  const wire::NotedDatasets noted = DatasetNotes(disk).keep(deletion_note(5, true));
+  EXPECT_EQ(noted.deletions().at(7), 5);
+  EXPECT_THAT(noted.deleted(), IsEmpty());
+  EXPECT_EQ(DatasetNotes(disk).read(7).record(), "first");
+  EXPECT_EQ(DatasetNotes(disk).keep(note_of(7, 2, "grown")).deletions().at(7), 5);
+  EXPECT_EQ(DatasetNotes(disk).read(7).record(), "grown");
+}
+
+TEST(DatasetNotes, KeepingOverrulesOneDeletionForGoodAndNoOther) {
   FaultyDisk disk;
   DatasetNotes notes(disk);
-  wire::KeepDatasetNotes request = note_of(7, 0, "", true);
-  for (const uint64_t authority : {0, 1, 2}) {
-    request.mutable_notes(0)->set_authority(authority);
-    request.mutable_notes(0)->set_proof(std::string(authority, 's'));
-    EXPECT_EQ(notes.keep(request).authorities().at(7), authority);
-    EXPECT_EQ(notes.read(7).proof().size(), authority);
+  notes.keep(note_of(7, 1, "record"));
+  notes.keep(deletion_note(5, true));
+  EXPECT_TRUE(notes.keep(overruling(4)).deletions().contains(7));
+  EXPECT_FALSE(notes.keep(overruling(5)).deletions().contains(7));
+  EXPECT_THAT(DatasetNotes(disk).keep(deletion_note(5, false)).deleted(), IsEmpty());
+  EXPECT_EQ(DatasetNotes(disk).read(7).record(), "record");
+  EXPECT_THAT(DatasetNotes(disk).keep(deletion_note(6, false)).deleted(), ElementsAre(7));
+  EXPECT_EQ(DatasetNotes(disk).read(7).record(), "");
+}
+
+TEST(DatasetNotes, AStampOfAnEarlierReleaseCountsAsTheSumOfItsEdits) {
+  FaultyDisk disk;
+  DatasetNotes notes(disk);
+  wire::KeepDatasetNotes request = note_of(7, 1, "stamped");
+  const std::string two_generations = "\x0a\x10" + std::string(16, 'g') + "\x12\x02\x03\x04";
+  ASSERT_TRUE(request.mutable_notes(0)->mutable_edits()->ParseFromString(two_generations));
+  EXPECT_EQ(notes.keep(request).edits().at(7), 7);
+  for (const uint64_t edits : {7, 8}) {
+    request = note_of(7, 1, "counted");
+    request.mutable_notes(0)->mutable_edits()->add_counts(edits);
+    notes.keep(request);
+    EXPECT_EQ(notes.read(7).record(), edits == 7 ? "stamped" : "counted");
   }
 }
 

@@ -94,6 +94,10 @@ void recover(const RecoverOptions& options) {
              status.datasets);
   print_names("put back", report.datasets);
   print_names("deleted again", report.deleted);
+  if (status.hidden_datasets > 0) {
+    fmt::print("{} deleted datasets are only hidden, until you delete or keep each: see `dlvr hidden list`\n",
+               status.hidden_datasets);
+  }
   print_names("sealed", report.sealed);
   print_names("no answer from", report.absent_holders);
   for (const std::string& warning : report.warnings) fmt::print("warning: {}\n", warning);

@@ -10,6 +10,7 @@
 #include "common/base/ids.h"
 #include "common/net/credentials.h"
 #include "common/protocol/admin.h"
+#include "tools/cli/byte_text.h"
 #include "tools/cli/command.h"
 #include "tools/cli/progress_text.h"
 #include "tools/client/client.h"
@@ -27,11 +28,6 @@ constexpr Duration kGatewayPatience = std::chrono::seconds(2), kStatusPatience =
 constexpr size_t kMaxHoldersShownUnasked = 24;
 
 bool is_retired(const HolderStatus& holder) { return holder.revoked && holder.copies == 0; }
-
-std::string in_units(uint64_t bytes) {
-  const int power = bytes >= 1e12 ? 4 : bytes >= 1e9 ? 3 : bytes >= 1e6 ? 2 : 1;
-  return fmt::format("{:.1f} {}B", bytes / std::pow(1000, power), " kMGT"[power]);
-}
 
 std::string settings_in(const nlohmann::json& policy) {
   std::string text;
@@ -169,6 +165,11 @@ void print_repair(const ClusterStatus& status) {
   if (repair.copies_unrecorded > 0 && repair.current) {
     fmt::print("          holders have {} copies of blocks that are on no record: `dlvr recover` takes them back\n",
                repair.copies_unrecorded);
+  }
+  if (status.hidden_datasets > 0) {
+    fmt::print(
+        "hidden    {} deleted datasets may still have voxels, until you delete or keep each: `dlvr hidden list`\n",
+        status.hidden_datasets);
   }
   fmt::print("repair    {} ({})\n", work_of(status),
              repair.director.empty() ? "no director" : "directed by " + repair.director);
