@@ -2,13 +2,11 @@
 
 #include <cmath>
 
-#include "tools/sim/view_costs.h"
-
 namespace dlvr {
 namespace {
 
 // Of a brick's floats, what a view reads as coded tiles.
-constexpr double kShareOfSmall = 0.3, kShareOfIndex = 0.002;
+constexpr double kShareOfSmall = 0.3, kShareOfLarge = 0.4, kShareOfIndex = 0.002;
 
 // Large bricks are read into fresh memory, through the system's cache.
 constexpr double kCpuSecondsPerSmallByte = 0.3e-9, kCpuSecondsPerLargeByte = 1.5e-9;
@@ -24,7 +22,7 @@ struct SimDisk::Tiles {
 // What the cache holds was read for other views, so it has a task's tiles by chance.
 FetchState SimDisk::look_up(const Job& job, Fetch& fetch) const {
   const double need = fetch.is_large() && !job.is_prefetch ? need_(job, fetch.key) : 1;
-  const double whole = (fetch.is_large() ? costs_of(job.subject->view).share_read : kShareOfSmall) * fetch.brick_bytes;
+  const double whole = (fetch.is_large() ? kShareOfLarge : kShareOfSmall) * fetch.brick_bytes;
   const std::optional<Loaded> cached = cache_.find(fetch.key, BrickForm::coded);
   const size_t held = cached ? cached->bytes : 0;
   const Tiles tiles{held, static_cast<size_t>(need * std::max(std::floor(whole) - held, 0.0)),

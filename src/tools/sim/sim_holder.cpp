@@ -6,13 +6,14 @@
 #include "common/volume/effort.h"
 #include "tools/sim/receipt.h"
 #include "tools/sim/sim_gateway.h"
-#include "tools/sim/view_costs.h"
 
 namespace dlvr {
 namespace {
 
 // Measured on real holders: see journal/simulator-at-full-size.md.
 constexpr double kCpuSecondsPerByteDecoded = 0.54e-9, kThriftyShare = 0.7;
+// Drawing from a large brick takes this much more than the score expects, for each byte that was decoded.
+constexpr double kCpuSecondsPerLargeByteDrawn = 0.75e-9;
 // With warm caches. Holders that share a machine need four times this.
 constexpr double kTrueEffortPerTask = 25'000;
 
@@ -174,8 +175,7 @@ double SimHolder::draw(Slice& slice) {
     for (const Fetch& fetch : job.fetches) {
       decoded_bytes += fetch.state.decoded_bytes;
       if (fetch.is_large())
-        expense.effort += fetch.state.decoded_bytes * costs_of(job.subject->view).drawing_s_per_byte *
-                          world_.scenario.core_effort_per_s;
+        expense.effort += fetch.state.decoded_bytes * kCpuSecondsPerLargeByteDrawn * world_.scenario.core_effort_per_s;
     }
     slice.job->workspace = std::make_shared<Expense>(expense);
   }
