@@ -1,6 +1,6 @@
 # Frames that fit a sudden slowdown are broken by their own second tries
 
-**Found by** `test_failover_at_peak.py`, in some runs, and traced by a model in a scripted scheduler. **Open.**
+**Found by** `test_failover_at_peak.py`, in some runs, and traced by a model in a scripted scheduler. **Fixed in part.**
 
 **How it shows.** Every holder slows down sixty times just as ten frames with a limit of 4 s come. Some have holes or are refused.
 
@@ -18,7 +18,31 @@
 
 **Wrong guess.** That the budget for a cheap sketch's second tries was to blame, since it rests on the old speeds. Correcting it saved no frame, and was undone.
 
-**Why it stays.** Only dropping the twins saved a frame, and they are what keeps a short frame whole when a group stalls. Even without them, frames break from 80% on.
-Cancelling one of each pair once holders report the slowdown was not tried. The script leaves out what taking and declining orders costs a real holder, so it may not be the whole cause on real processes.
+**What real processes showed.** The script left out most of the cause. Six holders, slowed sixty times, have about 67 ms of processor each for a frame of 4 s, and a sketch takes 6 to 8 ms. Ten sketches should fit easily. The holders' logs showed where the time went:
 
-**Tests.** `slowdown_test.cpp` has it as an expected failure that fails every time. The case on real processes usually passes, so its mark is not strict.
+- Each sketch was sent to all six holders within 0.3 s, and all took them in the same order. So the fleet drew one sketch at a time.
+- A holder's first slow turn held up to seven sketches, and none was answered until it ended, after 2.9 s.
+- Finer passes sent up to 2,000 tasks each, to be declined. A pass was never given up if it waited for disks, if its first tries were stuck in a long turn, or near its end. One holder spent 0.62 s on a turn of 1.2 ms.
+- A POST's second pass was ordered with its sketch, at the old speeds.
+
+**Fixes,** each on top of those before. The cases ran on four cores of a machine with a load of 50 to 250, which rose from row to row. So the rows show a trend and no more.
+
+| change | cases with holes | the slowest sketch of a case |
+|---|---|---|
+| None, with only Python's two frames checked | 2 of 8 | 3.6 s in the one that was read |
+| Second tries rank with backups (dropped: they then lost to older frames' backups) | 3 of 12 | |
+| A task says which try it is, and holders take first tries first. All nine frames are checked from here on. | 4 of 8 | 2.5 to 4.1 s |
+| A turn has one frame's urgent work, and a failing pass is given up near its end too | 1 of 28 | 2.1 to 4.1 s |
+| No backup goes twice to a holder (dropped: a pass still sent 1,000) | 3 of 20 | 2.5 to 4.1 s |
+| A pass is given up once a quarter of its pieces are declined at level 3 | 5 of 20 | 2.7 to 4.1 s |
+| Small sketches are scattered over holders whose forecasts lie within 10 ms | 1 of 20 | 2.1 to 4.1 s |
+| Every sketch has a head start | 0 of 20 | 1.7 to 3.6 s |
+
+To book second tries apart on the gateway too saved no frame in the script, and was dropped.
+
+**Cost.** The simulator's worst 5% at 40 frames a second had 37.5, 38.2 and 38.5 dB before, and 37.7, 38.2 and 38.3 after the fifth row. With scattering, the first two seeds had 37.3 and 38.6.
+A POST's second pass now begins one sketch later, as a stream's always has. What that costs its picture was not measured.
+
+**Still open.** Sketches that need 70% of the limit break, since their first tries were shared out when they seemed to cost nothing. `slowdown_test.cpp` has that as a strict expected failure.
+
+**Tests.** `test_failover_at_peak.py` now excuses nothing. `SketchesThatAnyHolderCanDrawAreNotAllDrawnByEach`, `APassWhoseLastResortsAreHandedBackIsGivenUp`, `OneFramesSketchDoesNotWaitForAnothersInItsTurn` and `APostsSketchHasAHeadStartToo` hold the fixes.

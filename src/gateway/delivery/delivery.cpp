@@ -330,11 +330,6 @@ Duration Delivery::time_for_larger_png(FrameId id) const {
   return time_for(2 * frame.bytes) - time_for(frame.bytes);
 }
 
-bool Delivery::has_wide_link(FrameId id) const {
-  const Frame& frame = frames_.at(id);
-  return frame.ticket.due - latest_start(frame, frame.shot.most_bytes(0)) < frame.time_allowed() / 4;
-}
-
 Time Delivery::last_refusal(FrameId id) const {
   const Frame& frame = frames_.at(id);
   return frame.arrived + kGraceMs * 1ms - link_of(frame).time_to_ask() - reserve_.notice_margin();

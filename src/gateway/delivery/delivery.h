@@ -96,8 +96,6 @@ class Delivery {
   // What the PNG that it expects takes of the gateway's link, and how much longer twice that would take to arrive.
   Duration time_on_outlet(FrameId frame) const { return outlet_.time_for(frames_.at(frame).bytes); }
   Duration time_for_larger_png(FrameId frame) const;
-  // Whether even the largest PNG would be sent in a small share of its time.
-  bool has_wide_link(FrameId frame) const;
   // By when its refusal must have left, and whether one written now would, behind all that its stream is sending.
   Time last_refusal(FrameId frame) const;
   bool can_refuse(FrameId frame, Time now) const;

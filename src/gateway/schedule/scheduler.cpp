@@ -174,11 +174,11 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   demand[kGatewayLink] = std::max(demand[kGatewayLink], to_seconds(delivery_.time_on_outlet(id)));
   streams_.at(frame->stream).pace.note_sketch(demand, fleet_.backlog(Priority::urgent, now), now);
   update_times(*frame);
-  // The sketch goes alone at first if someone will see it, or its size matters, or its orders fill the link. A heavy
-  // or hurried one stays alone, since the next pass's orders and loans would take the time that it has in hand.
+  // The sketch goes alone at first, since holders that have just slowed down would spend its time on the next pass's
+  // orders and loans. A heavy or hurried one stays alone.
   const Duration all = frame->times.finish - frame->times.arrived;
-  Duration head_start = frame->seq || !delivery_.has_wide_link(id) ? all / 8 : 0s;
-  if (from_seconds(sketch.demand[kHolders]) > all / 16 || frame->times.is_hurried()) head_start = all;
+  const bool stays_alone = from_seconds(sketch.demand[kHolders]) > all / 16 || frame->times.is_hurried();
+  const Duration head_start = stays_alone ? all : all / 8;
   work->allow_refining(frame->refine_from, std::max(now + sketch.ordering, frame->times.arrived + head_start));
   work->begin_sketch(std::move(sketch), now);
   if (is_outdated(*frame)) work->stop_refining();

@@ -20,6 +20,14 @@ TEST_F(WholeSketch, AShortFrameOrdersNoDetailUntilItHasAPicture) {
   for (const SentTask& task : sent) EXPECT_EQ(task.finest(), kCoarsest);
 }
 
+TEST_F(WholeSketch, APostsSketchHasAHeadStartToo) {
+  request(std::nullopt);
+  run_for(200ms, none_answers);
+  for (const SentTask& task : sent) EXPECT_EQ(task.finest(), kCoarsest);
+  run_for(100ms, none_answers);
+  EXPECT_TRUE(std::ranges::any_of(sent, [](const SentTask& task) { return task.finest() < kCoarsest; }));
+}
+
 TEST_F(WholeSketch, AFrameWithNoTimeForAHiccupBeginsWithTheFewestRays) {
   Ranking ranking = made_up_ranking(timestep.facts->geometry, 64, 1);
   for (RankedBlock& block : ranking) block.pitch = 8, block.thinness = 1, block.is_on_edge = true;
