@@ -132,9 +132,10 @@ def test_blocks_never_come_back_under_another_time(start_cluster: StartCluster) 
     wait_for(lambda: append(cluster, 20).status == 200, "the append")
     append_and_save(cluster, 30)
     only_these_run(cluster, cluster.holders)
-    done = cluster.run("recover", check=False)
+    assert "--prefer HOLDER" in cluster.run("recover", check=False).stdout and ready_times(cluster) == []
+    done = cluster.run("recover", "--prefer", "h3", check=False)
     assert ready_times(cluster) == [30]
-    assert done.returncode == 3 and "timestep 1 has the time 20, but 10 on h0, h1, h2" in done.stdout
+    assert done.returncode == 3 and "timestep 1 has the time 20 on h3, h4, h5, but 10 on h0, h1, h2" in done.stdout
 
 
 def test_nothing_is_saved_in_a_dataset_that_a_recovery_would_delete(
@@ -148,6 +149,7 @@ def test_nothing_is_saved_in_a_dataset_that_a_recovery_would_delete(
     cluster.back_up(cluster.dir / "old.db")
     cluster.run("dataset delete", "run")
     wait_for(lambda: all(b"run" not in note.read_bytes() for note in cluster.dir.glob("data/*/*.dataset")), "the notes")
+    wait_for(lambda: not any(map(block_bytes_on, cluster.holders)), "the blocks to go")
     restore(cluster, cluster.holders)
 
     put = cluster.call("PUT", "/v1/datasets/run/timesteps/0/blocks/0", values.tobytes())

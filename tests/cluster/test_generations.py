@@ -209,7 +209,7 @@ def test_a_drain_files_no_block_under_another_time(start_cluster: StartCluster) 
     cluster.run("recover", check=False)
     cluster.run("drain", "h0")
     cluster.run("recover", check=False)
-    assert ready_times(cluster) == []
+    assert ready_times(cluster) == [10]
 
 
 def test_a_retirement_outlasts_a_restore(start_cluster: StartCluster) -> None:
@@ -232,7 +232,7 @@ def test_one_group_does_not_settle_what_was_deleted(start_cluster: StartCluster,
     cluster.back_up(tmp_path / "backup")
     for holder in unaware:
         holder.kill()
-    assert cluster.call("DELETE", "/v1/datasets/noise").status == 200
+    assert cluster.call("DELETE", "/v1/datasets/noise").json()["reason"] == "unsettled"
     for node in cluster.nodes:
         node.kill()
     cluster.restore(tmp_path / "backup")

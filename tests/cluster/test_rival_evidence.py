@@ -113,15 +113,21 @@ def test_the_admin_chooses_between_two_saved_timelines(
 
 
 @pytest.mark.parametrize("preferred", [0, 3])
-def test_the_admin_chooses_between_two_saved_contents(start_cluster: StartCluster, preferred: int) -> None:
+@pytest.mark.parametrize("met_by", ["an empty catalog", "the holders' return", "an older back-up"])
+def test_the_admin_chooses_between_two_saved_contents(start_cluster: StartCluster, met_by: str, preferred: int) -> None:
     cluster = start_cluster(*NO_REPAIR)
     first, second = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
     first.put_all()
+    cluster.back_up(cluster.dir / "old.db")
     pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
     second.put_all()
-    assert "as on h0, h1, h2 and on h3, h4, h5" in lose_catalog_with_all_holders_up(cluster)
+    if met_by == "an empty catalog":
+        lose_catalog_with_all_holders_up(cluster)
+    else:
+        (restore if met_by == "an older back-up" else only_these_run)(cluster, cluster.holders)
+    assert "as on h0, h1, h2 and on h3, h4, h5" in cluster.run("recover", check=False).stdout
     assert (first.get(0).json()["reason"], first.put(0)) == ("not_recovered", 503)
     assert "no holder is named h9" in cluster.run("recover", "--prefer", "h9", check=False).stderr
     cluster.run("recover", "--prefer", cluster.holders[preferred].id)

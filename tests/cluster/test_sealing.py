@@ -9,6 +9,7 @@ import pytest
 
 from catalog_records import lose_catalog
 from harness import Cluster, Node, StartCluster, dlvr, wait_for
+from test_disks import files, flip_bits
 from test_forgetful_catalog import (
     SERIES,
     append,
@@ -130,6 +131,43 @@ def test_a_write_off_after_old_images_seals_every_dataset(start_cluster: StartCl
     assert is_sealed(other, 0)
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: saved.get(0).body == saved.cut(0), "the block to come back")
+
+
+@pytest.mark.parametrize("options", [["--went-back"], []])
+def test_images_of_an_unfinished_recovery_reopen_no_newer_dataset(
+    start_cluster: StartCluster, options: list[str]
+) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    unreadable, damaged = Noise(cluster, side=1, name="unreadable"), cluster.holders[0]
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    unreadable.put_all()
+    for holder in cluster.holders[1:3]:
+        holder.wipe()
+    damaged.kill()
+    flip_bits(files([damaged], ".blocks"), start=4000, step=1 << 30)
+    restore(cluster, cluster.holders)
+    cluster.run("recover", check=False)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    assert status_of(cluster)["recovering"]
+    take_images(cluster)
+    only_these_run(cluster, cluster.holders[3:])
+    saved.put_all()
+
+    put_images_back(cluster, cluster.holders[:3])
+    write_off(cluster, [damaged, *cluster.holders[3:]], *options)
+    assert is_sealed(other, 0)
+
+
+@pytest.mark.parametrize("first_up", ["ended", "was interrupted"])
+def test_up_names_the_recovery_that_a_restored_cluster_awaits(start_cluster: StartCluster, first_up: str) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.down()
+    cluster.restore(cluster.dir / "old.db")
+    if first_up == "was interrupted":
+        (cluster.dir / "config/founded").unlink()
+    assert f"`dlvr recover --dir {cluster.dir}`" in cluster.run("up").stderr
 
 
 def test_holders_that_return_after_a_write_off_bring_no_second_loss(start_cluster: StartCluster) -> None:

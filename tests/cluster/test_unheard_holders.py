@@ -183,7 +183,7 @@ def test_a_recovery_takes_no_refused_upload_while_the_saved_block_may_be_away(st
     saved.assert_reads_back()
 
 
-def test_a_block_without_a_receipt_comes_back_once_the_absent_holder_is_written_off(
+def test_a_block_without_a_receipt_needs_the_admins_choice_while_a_holder_is_written_off(
     start_cluster: StartCluster,
 ) -> None:
     cluster = start_cluster(*NO_REPAIR)
@@ -193,7 +193,8 @@ def test_a_block_without_a_receipt_comes_back_once_the_absent_holder_is_written_
     cluster.run("recover", check=False)
     assert not is_saved(other.put(0))
     write_off(cluster, cluster.holders[:1])
-    assert other.put(0) == 409
+    assert (other.put(0), saved.get(0).status) == (409, 404)
+    cluster.run("recover", "--prefer", "h1")
     saved.assert_reads_back()
 
 
@@ -202,7 +203,29 @@ def test_a_block_without_a_receipt_comes_back_though_one_of_three_groups_is_gone
     saved = Noise(cluster, side=1)
     leave_copies_without_receipts(cluster, saved)
     restore(cluster, [holder for holder in cluster.holders if holder.group != "g2"])
-    cluster.run("recover", "--write-off", "h2,h5")
+    assert "started or revoked: h2, h5" in write_off(cluster, cluster.holders[2::3])
+    for name in "h2", "h5":
+        cluster.run("keys revoke", name)
+    cluster.run("recover")
+    saved.assert_reads_back()
+
+
+def test_a_refused_upload_stays_out_though_the_saved_blocks_third_holder_has_an_old_disk(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    old, *away = cluster.holders[3:]
+    leave_copies_without_receipts(cluster, refused)
+    old.snapshot()
+    saved.put_all()
+    old.roll_back()
+    restore(cluster, cluster.holders[:4])
+    for _ in range(2):
+        write_off(cluster, away)
+        assert saved.get(0).status == 404
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: saved.get(0).status == 200, "the block")
     saved.assert_reads_back()
 
 

@@ -85,7 +85,7 @@ def test_the_same_bytes_count_once_they_are_saved_though_no_receipt_is_left(star
     receipts.unlink()
     first.restart()
     lose_catalog(cluster)
-    write_off(cluster, others)
+    write_off(cluster, others, "--prefer", first.id)
     noise.assert_reads_back()
 
 

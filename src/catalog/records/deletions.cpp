@@ -35,9 +35,8 @@ void rename(const Directory& directory, const DatasetEntry& dataset, const std::
 void remove_records(const Directory& directory, DatasetId id, Txn& txn) {
   const DatasetPtr dataset = directory.find(id);
   if (!dataset) return;
-  txn.deletes.push_back({keys::kDatasets + dataset->description.name});
-  for (const std::string& table :
-       {keys::kReplicas, keys::kSummaries, keys::kLayouts, keys::kReady, keys::kKept, keys::kHidden, keys::kSealed})
+  plan_forgetting(*dataset, txn);
+  for (const std::string& table : {keys::kKept, keys::kHidden, keys::kSealed})
     txn.deletes.push_back(KeyRange::under(keys::of(table, id)));
 }
 
@@ -61,6 +60,12 @@ bool is_forgotten(const Directory& directory, const record::Deletion& deletion) 
 
 std::string own_name(const DatasetEntry& dataset) {
   return dataset.description.name.substr(0, dataset.description.name.find(kHiddenMark));
+}
+
+void plan_forgetting(const DatasetEntry& dataset, Txn& txn) {
+  txn.deletes.push_back({keys::kDatasets + dataset.description.name});
+  for (const std::string& table : {keys::kReplicas, keys::kSummaries, keys::kLayouts, keys::kReady})
+    txn.deletes.push_back(KeyRange::under(keys::of(table, dataset.id)));
 }
 
 void plan_deleting(const Directory& directory, DatasetId dataset, Txn& txn) {

@@ -25,6 +25,8 @@ bool is_forgotten(const Directory& directory, const record::Deletion& deletion);
 // The name that users gave it, whether or not it is hidden.
 std::string own_name(const DatasetEntry& dataset);
 
+// Takes a dataset and its blocks off the record. That is no deletion, so a recovery finds them again.
+void plan_forgetting(const DatasetEntry& dataset, Txn& txn);
 // For an admin's deletion.
 void plan_deleting(const Directory& directory, DatasetId dataset, Txn& txn);
 // For a forgotten one. Gives the revocation to record if it hides a dataset that is on record.

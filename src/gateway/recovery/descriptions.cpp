@@ -183,6 +183,26 @@ Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurve
   co_return cut_short(*newest->dataset, std::max(agreed, 1U));
 }
 
+Async<bool> has_rival_times(Context& context, DatasetId id, const HolderSurvey& survey,
+                            const std::vector<HolderId>& holders) {
+  const HolderSurvey::OfDataset& found = survey.datasets.at(id);
+  const DatasetPtr on_record = context.catalog.directory().find(id);
+  const auto is_the_record = [&](const auto& noted) {
+    return noted.first.times_digest == times_digest(on_record->description, on_record->description.timesteps);
+  };
+  if (!on_record || std::ranges::none_of(found.described, is_the_record)) co_return false;
+  RecoveryReport unreported;  // The rest of the pass warns of the same.
+  std::vector<Timeline> lines = co_await read_timelines(context, id, found, unreported);
+  for (Timeline& line : lines) {
+    const std::optional<uint32_t> parting = first_other_time(on_record->description, line.dataset->description);
+    if (!parting) continue;
+    std::erase_if(line.holders, [&](HolderId holder) { return std::ranges::count(holders, holder) == 0; });
+    const bool is_saved = co_await has_receipts(context.roster, line, found, *parting);
+    if (is_saved) co_return true;
+  }
+  co_return false;
+}
+
 Async<> describe_or_warn(Context& context, const Permit& permit, const HolderSurvey& survey,
                          const std::optional<RecoveryChoices::Description>& given, RecoveryReport& report) {
   const Directory& now = context.catalog.directory();

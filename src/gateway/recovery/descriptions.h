@@ -17,6 +17,10 @@ std::optional<uint32_t> first_other_time(const Dataset& a, const Dataset& b);
 // blocks that were saved for other times.
 Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurvey& survey, RecoveryReport& report);
 
+// Whether one of these holders has a receipt under another time than the record's, which some holder has too.
+Async<bool> has_rival_times(Context& context, DatasetId id, const HolderSurvey& survey,
+                            const std::vector<HolderId>& holders);
+
 // For the blocks that no holder has a description of. Records the admin's if it is for them, and otherwise warns.
 Async<> describe_or_warn(Context& context, const Permit& permit, const HolderSurvey& survey,
                          const std::optional<RecoveryChoices::Description>& given, RecoveryReport& report);

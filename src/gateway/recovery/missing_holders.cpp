@@ -130,8 +130,13 @@ Async<> write_off_holders(Context& context, std::vector<std::string> names, bool
       write_off.clear_loss_accepted();
       gives_up = true;
     }
-    // Their blocks could be in any dataset.
-    if (gives_up && directory.is_lost && !directory.holder_list) plan_loss(txn);
+    // Their blocks could be in any dataset that is closed.
+    const auto may_reopen = [&](const auto& entry) {
+      return is_closed(directory, *entry.second) && !is_sealed(directory, *entry.second);
+    };
+    if (gives_up && directory.is_lost &&
+        (!directory.holder_list || std::ranges::any_of(directory.datasets, may_reopen)))
+      plan_loss(txn);
     for (auto& [holder, write_off] : *write_offs.mutable_holders()) {
       if (!is_power_cut || directory.is_lost) break;
       const Roster::Member* member = context.roster.find(holder);

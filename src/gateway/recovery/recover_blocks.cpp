@@ -128,10 +128,13 @@ class TimestepRecovery {
       groups.insert(holder.group().empty() ? -1 - static_cast<int>(holder.id())
                                            : context_.roster.find(holder.id())->group);
     }
-    if (absent.empty() || (groups.size() < kCopies && (!directory.is_lost || missed.names.empty()))) return;
+    // After a loss any one holder may have the last copy of that, since the others can have old disks.
+    const bool is_after_loss = directory.is_lost || is_sealed(directory, *dataset_);
+    if (absent.empty() || (!is_after_loss && groups.size() < kCopies)) return;
+    const bool must_wait = !missed.names.empty() && (directory.is_lost || !is_after_loss);
     const size_t count = std::erase_if(blocks, [&](const FoundBlock& block) {
       if (block.has_receipt || std::ranges::count(block.holders, survey_.preferred) > 0) return false;
-      if (!missed.names.empty()) survey_.put_off.insert(block.holders.begin(), block.holders.end());
+      if (must_wait) survey_.put_off.insert(block.holders.begin(), block.holders.end());
       return true;
     });
     if (count == 0) return;

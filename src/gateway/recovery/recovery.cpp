@@ -13,6 +13,7 @@
 #include "gateway/recovery/recover_datasets.h"
 #include "gateway/recovery/recover_deletions.h"
 #include "gateway/recovery/replaced_holders.h"
+#include "gateway/recovery/rivals.h"
 #include "gateway/recovery/site_list.h"
 
 namespace dlvr {
@@ -74,6 +75,8 @@ Recovery::Recovery(Context& context, Revocations& revocations)
   });
   context.node.metrics().gauge("dlvr_recovering", "Whether the catalog may lack saved data.",
                                [&context] { return context.catalog.directory().recovering.has_value(); });
+  context.node.metrics().gauge("dlvr_recovery_awaits_list", "Whether nothing is served until `dlvr recover` is run.",
+                               [this] { return verdict().setback == Setback::unlisted; });
   spawn(context.node.loop(), run());
   spawn(context.node.loop(), keep_noting_replaced_holders(context));
 }
@@ -240,6 +243,7 @@ Async<bool> Recovery::make_pass(const std::optional<Permit>& asked) {
     co_return false;
   }
   if (awaits_holders(directory) && !verdict_on_answers(context_, survey, progress_).knows_deletions) co_return true;
+  co_await question_record(context_, permit, survey, questioned_, progress_);
   co_await recover_datasets(context_, revocations_, permit, survey, progress_);
   if (!asked && directory.is_lost && !is_director()) co_return true;
   co_await describe_or_warn(context_, permit, survey, choices.description, progress_);

@@ -58,10 +58,11 @@ class Recovery {
   RecoveryReport report_;    // Of the last pass that was asked for, with all that came before it.
   RecoveryReport progress_;  // Since then.
   std::optional<Permit> asked_;
-  RecoveryChoices choices_;      // For the pass that was asked for.
-  std::string trouble_;          // Why the last pass failed.
-  std::optional<Time> noticed_;  // When this gateway first saw the state.
-  Time filled_in_by_;            // A while after it saw the state end.
+  RecoveryChoices choices_;         // For the pass that was asked for.
+  std::string trouble_;             // Why the last pass failed.
+  std::optional<Time> noticed_;     // When this gateway first saw the state.
+  Time filled_in_by_;               // A while after it saw the state end.
+  std::set<DatasetId> questioned_;  // Once each, or that could undo the admin's choice.
   size_t holders_ = 0;
   Time holders_changed_ = Clock::now();
 };

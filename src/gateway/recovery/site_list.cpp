@@ -71,7 +71,7 @@ Async<> take_site_list(Context& context, SiteList site, Permit permit) {
   const std::function declare = [&](const Directory& directory, Txn& txn) {
     permit.require();
     if (directory.is_unadopted && !site.adopted.empty()) txn.deletes.push_back({keys::kUnadopted});
-    if (site.went_back && !directory.holder_list) plan_loss(txn);
+    if (site.went_back && !awaits_holders(directory)) plan_loss(txn);
   };
   co_await edit_in_time(context.catalog, declare);
   if (site.holders.empty()) co_return;

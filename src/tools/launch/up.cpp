@@ -40,7 +40,7 @@ constexpr size_t kLogTailBytes = 1500;
 struct Progress {
   std::string problem;  // Empty if the gateway is healthy.
   int64_t ready_holders = 0;
-  bool is_recovering = false;
+  bool is_recovering = false, awaits_list = false;
 };
 
 Progress ask_progress(const NodeConfig& gateway) {
@@ -49,7 +49,8 @@ Progress ask_progress(const NodeConfig& gateway) {
     const std::string metrics = ask_status(gateway.status_listen, {"/metrics"}, kStatusTimeout).text;
     constexpr std::string_view kReady = "\ndlvr_holders_ready ";
     return {health.status == 200 ? "" : health.text, std::stoll(metrics.substr(metrics.find(kReady) + kReady.size())),
-            metrics.find("\ndlvr_recovering 1") != std::string::npos};
+            metrics.find("\ndlvr_recovering 1") != std::string::npos,
+            metrics.find("\ndlvr_recovery_awaits_list 1") != std::string::npos};
   } catch (const Fault& fault) {
     return {fault.what()};
   }
@@ -262,7 +263,7 @@ class Launch {
     int64_t most_ready = 0;
     for (Time progressed = Clock::now();; std::this_thread::sleep_for(kPoll)) {
       require_all_alive();
-      const auto [problem, ready, is_recovering] = ask_progress(gateway);
+      const auto [problem, ready, is_recovering, awaits_list] = ask_progress(gateway);
       if (!problem.empty() && Clock::now() > progressed + kRegistersWithin && is_retired(gateway)) {
         return fmt::print(stderr, "dlvr: {} is retired, and serves nobody until it is restarted\n", gateway.name);
       }
@@ -270,8 +271,14 @@ class Launch {
       most_ready = std::max(most_ready, ready);
       const std::string state = fmt::format("{} sees {} of {} holders. {}", gateway.name, ready, holders, problem);
       const Duration stalled = Clock::now() - progressed;
-      const bool has_checked = !is_recovering || (!first_start_ && stalled > kChecksHoldersWithin);
-      if (problem.empty() && sees_all(gateway, ready) && has_checked) return;
+      const bool has_checked = !is_recovering || awaits_list || (!first_start_ && stalled > kChecksHoldersWithin);
+      if (problem.empty() && sees_all(gateway, ready) && has_checked) {
+        if (awaits_list && !std::exchange(has_asked_for_recovery_, true)) {
+          fmt::print(stderr, "dlvr: the catalog was lost, so nothing is served until you run `dlvr recover --dir {}`\n",
+                     folder_.root().string());
+        }
+        return;
+      }
       // In a cluster that has served before, some holders may be unfit to serve.
       if (!first_start_ && problem.empty() && ready > 0 && stalled > kStopExpectingNodesAfter)
         return fmt::print(stderr, "dlvr: {}\n", state);
@@ -281,7 +288,7 @@ class Launch {
 
   ClusterFolder folder_;
   FolderLock lock_;
-  bool first_start_;
+  bool first_start_, has_asked_for_recovery_ = false;
   PortPicker ports_;  // Keeps other clusters off the new ports until the nodes listen on them.
   std::vector<NodeConfig> nodes_;
   std::map<pid_t, std::string> started_;
