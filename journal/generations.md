@@ -2,6 +2,7 @@
 
 Up to 0.4.0, recovery inferred what had happened. It counted the holders that knew of a deletion, ordered descriptions by their size, and took a missing note for an event that never was.
 Two rounds of added rules left some thirty ways to lose a block or revive what was gone. Five invariants replace those rules. The last section says what stays open.
+[Sealing](sealing.md) and [hidden deletions](hidden-deletions.md) have since replaced the stamps, the signatures and the accepting of losses, and closed most of what is listed as open here.
 
 ## 1. Generations and stamps
 

@@ -47,7 +47,11 @@ There are three states:
 - *"A holder that returns with forgotten blocks is proof of a loss."* Every machine that was written off for the night would have begun another epoch in the morning, and sealed what had been loaded since. A sign about a sealed dataset now means nothing new.
 - *"Each gateway that remembers a later catalog can begin an epoch."* One that starts a day late would then stop the cluster again. A gateway now remembers the epoch, and keeps quiet if the catalog has moved on from it.
 - *"With sealing, a write-off risks nothing."* A refused upload can leave one copy with no receipt. If the three holders of the saved content are written off, the recovery itself would record that copy in its place.
-  Such copies are now left out while holders of three groups are away, written off or not.
+  We first left such copies out only while holders of three groups were away. A tester broke that three ways, as with two holders written off and an old disk in the third. They are now left out while any holder is away.
+  The price is that blocks of 0.2.0, which have no receipts, wait until the absent holders are started or revoked, or for `--prefer`.
+- *"During the recovery from a known loss, every dataset is sealed."* Those made since are not, and images of that time can come back. So a write-off begins another epoch whenever a closed dataset is unsealed.
+- *"Rivals meet only in an empty catalog."* They also meet when the record has one content and a returning holder has a receipt for the other. Such a dataset is now taken off the record and recovered afresh, which needs no second way to refuse or to choose.
+  Only holders that were written off, or that a loss has yet to list, can cause that, and only once for each dataset and run of a gateway. Otherwise the loser's receipts would undo each choice.
 - *"The mark `superseded` tells which of two contents is older."* An audit puts it on whatever the present record lacks, so after a restore it is on the newer one. It no longer counts against a receipt.
 
 ## What went
@@ -64,3 +68,38 @@ The model's operator now gives the list, and never says `--power-cut` of old ima
 With reopening put back, seed 35 replaces a block. The model does not show the need for the list, since it leaves out holders that join before the first dataset. `test_a_backup_from_before_any_dataset_overlooks_no_holder` does.
 
 Rival contents can still be made by old images and a wrong `--power-cut`, and that is how the cluster tests now make them.
+
+## Fault cases that the rules outdate
+
+We ran the 73 scripted cases about losses, rollbacks, upgrades and operating. Three need the program of 0.3.0, and were not run. The cases below either wait for service without `dlvr recover`, or upload to a dataset that is now sealed.
+"Right with an operator" means that the unchanged case passed when a thread beside it ran `dlvr recover` whenever the status asked for it. All tests are in `tests/cluster`.
+
+| case | why it stops | the test that holds its result |
+|---|---|---|
+| `rollback/backup_copies_one_members_damage` | Awaits the list. Right with an operator. | `test_operator_commands.py::test_a_backup_passes_over_damaged_members` |
+| `rollback/old_folders_after_an_empty_catalog_revive_tokens` | Likewise | `test_generations.py::test_a_catalog_that_was_left_behind_revives_no_token` |
+| `rollback/old_drains_undo_a_deletion` | Likewise | `test_generations.py::test_one_group_does_not_settle_what_was_deleted`, `test_recovery.py::test_holders_that_were_drained_since_the_backup_are_not_waited_for` |
+| `rollback/recover_is_silent_about_an_undone_deletion` | Likewise | `test_hidden_datasets.py::test_an_older_upload_on_holders_that_were_written_off_undoes_no_deletion` |
+| `rollback/series_is_short_while_recovering`, `recorded/series_in_recovery_is_short` | Likewise | `test_recovery_gate.py::test_all_timesteps_are_all_or_none` |
+| `recorded/live_dataset_is_called_deleted` | Likewise | `test_recovery_gate.py::test_a_pinned_dataset_is_not_called_deleted` |
+| `upgrading/restore_revives_spent_write_offs` | Its `dlvr recover` has no `--hosts`. Right with an operator. | `test_generations.py::test_write_offs_that_had_ended_do_not_come_back` |
+| `rollback/running_gateway_hides_a_rollback` | With an operator its first round is right, and its second uploads to the sealed dataset. | `test_small_rollbacks.py`, `test_sealing.py::test_a_gateway_that_starts_late_brings_no_second_loss` |
+| `rollback/load_across_a_rollback_loses_a_block` | Uploads to the sealed dataset | `test_small_rollbacks.py`, `test_sealing.py::test_a_known_loss_awaits_the_operator_and_seals` |
+| `operator/restore_after_drain` | Awaits the list | `test_recovery.py::test_blocks_that_were_moved_since_the_backup_are_readable_though_their_holders_are_full` |
+| `operating/drain_after_restore_loses_blocks` | Its drain awaits the list. | `test_drain.py::test_blocks_that_a_restored_catalog_has_forgotten_can_still_be_recovered` |
+| `operating/member_missed_the_restore`, `operating/second_restore_is_overwritten` | Their loads await the list. | `test_catalog.py::test_members_that_missed_a_restore_join_the_restored_catalog` |
+| `operating/stolen_holder_cannot_be_revoked` | Likewise | `test_sessions.py::test_a_restore_lets_no_lost_key_back_in`, `test_a_holder_that_has_never_joined_can_be_revoked` |
+
+`operating/up_after_interrupted_first_up` found a real bug: a first `dlvr up` waited for a recovery that only the operator could end. It now says so, and returns.
+
+These still pass, but no longer test what they were written for, because the step that set them up is now refused:
+
+| case | the test that holds its result |
+|---|---|
+| `rollback/forgotten_deletion_destroys_later_uploads`, `rollback/write_off_lets_an_old_deletion_through` | `test_forgetful_catalog.py::test_nothing_is_saved_in_a_dataset_whose_deletion_only_written_off_holders_know`, `test_hidden_datasets.py::test_an_overruled_deletion_that_comes_back_destroys_nothing` |
+| `rollback/drain_files_blocks_under_another_time` | `test_generations.py::test_a_drain_files_no_block_under_another_time` |
+| `rollback/drained_holders_take_uploads_and_are_shut_out` | `test_former_holders.py::test_no_block_is_saved_on_drained_holders_that_start_first` |
+| `rollback/restore_overlooks_newer_holders` | `test_recovery_quorums.py::test_a_backup_from_before_any_dataset_overlooks_no_holder` |
+| `rollback/deletion_in_a_recovery_does_not_hold`, `recorded/deletion_after_restore_is_undone` | `test_rival_evidence.py::test_a_deletion_in_a_recovery_waits_for_the_holders_of_an_older_upload`, `test_recovery_gate.py::test_a_deletion_does_not_hit_the_predecessor` |
+| `operating/restore_leaves_disks_full` | `test_recovery.py::test_what_happened_since_an_old_backup_comes_back` |
+| `upgrading/revoked_holder_returns_after_the_stopgap`, `upgrading/restore_forgets_a_retirement` | Both are right with an operator. `test_generations.py::test_revoked_holders_that_start_first_after_a_restore_stay_out`, `test_a_retirement_outlasts_a_restore` |
