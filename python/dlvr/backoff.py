@@ -1,4 +1,4 @@
-"""Waiting out a gateway's limits on one user."""
+"""Waiting out a gateway's limits on one user, and its check of an older timestep's margins."""
 
 from __future__ import annotations
 
@@ -35,7 +35,8 @@ class Backoff:
     def pause_after(self, refusal: Refused) -> None:
         """Raises the refusal if waiting would not help, or would take too long."""
         pause_s = self._pause_s * random.SystemRandom().uniform(1, 1.5)  # The user's own generator may be seeded.
-        if not is_over_limit(refusal) or time.monotonic() + pause_s > self._until:
+        will_pass = is_over_limit(refusal) or refusal.reason == "margins_unchecked"
+        if not will_pass or time.monotonic() + pause_s > self._until:
             raise refusal
         time.sleep(pause_s)
         self._pause_s = min(1.5 * self._pause_s, _LONGEST_PAUSE_S)

@@ -1,13 +1,17 @@
 """Blocks of two volumes in one timestep, as racing uploads leave them."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+import dlvr
 from catalog_records import DATASETS, HOMES, lose_catalog, records, rewrite
-from harness import Answer, Cluster, StartCluster, manifest_of, wait_for
+from harness import Answer, Cluster, StartCluster, manifest_of, pause_together, wait_for
 from node_protocol import field, without
+from promises import REFUSAL_S
 from test_cuts_and_surfaces import violations
 from uploads import MARGIN, Noise, is_saved
 
@@ -15,13 +19,17 @@ SEAMS = 4  # A field of record::ReplicasPage.
 ROUNDED_TIMESTEPS = 31  # Of record::Dataset.
 
 
-def frame_of(noise: Noise, gateway: int = 0, **changes: object) -> Answer:
+def is_unchecked(answer: Answer) -> bool:
+    return answer.status == 409 and answer.json()["reason"] == "margins_unchecked"
+
+
+def frame_of(noise: Noise, gateway: int = 0, *, awaits_check: bool = True, **changes: object) -> Answer:
     transfer = {"scale": "linear", "unit_length": 1, "points": [[0, 1, 0, 0, 1], [1, 0, 0, 1, 1]]}
     view = noise.request() | {"transfer": transfer, "full_detail": True, "limit_ms": 50_000} | changes
 
     def answered() -> list[Answer]:
         answer = noise.cluster.call("POST", "/v1/frames", view, gateway=gateway)
-        return [] if answer.status == 503 else [answer]
+        return [] if answer.status == 503 or (awaits_check and is_unchecked(answer)) else [answer]
 
     return wait_for(answered, "a frame")[0]
 
@@ -109,14 +117,33 @@ def test_an_older_releases_mixture_is_refused_from_the_start(start_cluster: Star
         holder.kill()
     cluster.gateways[0].restart()
     wait_for(lambda: rivals[0].get(0).status == 503, "the gateway")
-    refusal = frame_of(rivals[0])
-    assert refusal.status == 409 and refusal.json()["reason"] == "margins_unchecked"
+    assert is_unchecked(frame_of(rivals[0], awaits_check=False))
     accepted = frame_of(rivals[0], unchecked_margins=True, full_detail=False)
     assert manifest_of(accepted.body)["request"]["unchecked_margins"]
     away[0].restart()
     wait_for(lambda: rivals[0].get(0).status == 200, "the holder")
     assert_refused(frame_of(rivals[0]))
     assert_refused(frame_of(rivals[0], unchecked_margins=True))
+
+
+@pytest.mark.timed
+def test_a_slow_check_is_refused_in_time_and_clients_with_no_limit_ask_again(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", holders=3)
+    Noise(cluster).put_all()
+    pause_together(cluster.holders)
+    rewrite(cluster.catalog[0], HOMES, lambda page: without(page, SEAMS))
+    assert cluster.call("GET", "/v1/datasets/noise").status == 200  # So the gateway has caught up.
+    sent_at = time.monotonic()
+    assert is_unchecked(cluster.call("POST", "/v1/frames", {"dataset": "noise", "width": 32, "limit_ms": 4000}))
+    assert time.monotonic() < sent_at + REFUSAL_S
+
+    with ThreadPoolExecutor() as pool, dlvr.Client(cluster.gateways[0].url, cluster.token) as client:
+        script = pool.submit(client.render, "noise", width=32, full_detail=True)
+        command = pool.submit(cluster.run, "render", "--dataset", "noise", "--full-detail", "-o", cluster.dir / "a.png")
+        time.sleep(1)
+        for holder in cluster.holders:
+            holder.resume()
+        script.result(), command.result()
 
 
 def put_with_a_rounded_margin(noise: Noise, timestep: int) -> None:

@@ -8,9 +8,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness import Cluster, StartCluster, dlvr, manifest_of, wait_for
+from harness import Answer, Cluster, StartCluster, dlvr, manifest_of, wait_for
 from record_release import BLOCK, DRAINED, DRAINING, GRID
 from test_revocations_at_upgrades import DIRECTORY, ask_etcd
+from test_seams import is_unchecked
 from uploads import Noise, copies_on, status_of
 
 RELEASES = Path(__file__).with_name("releases")
@@ -46,7 +47,12 @@ def regions_are_whole(cluster: Cluster) -> bool:
 
 def expect_true_frame(cluster: Cluster, token: str, level: int) -> None:
     request = {"dataset": "whole", "width": 96, "height": 48, "limit_ms": 10_000, "full_detail": level == 0}
-    answer = cluster.call("POST", "/v1/frames", request, token=token)
+
+    def answers_after_the_margins_check() -> list[Answer]:
+        answer = cluster.call("POST", "/v1/frames", request, token=token)
+        return [] if is_unchecked(answer) else [answer]
+
+    (answer,) = wait_for(answers_after_the_margins_check, "the margins to be compared")
     assert answer.status == 200, answer
     assert set(manifest_of(answer.body)["blocks"]["level"]) == {level}
     (cluster.dir / "frame.png").write_bytes(answer.body)

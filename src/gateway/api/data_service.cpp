@@ -318,8 +318,7 @@ Async<void> DataService::require_compared_margins(TimestepKey key, FrameLimit fr
   if (!dataset) throw Fault(FaultKind::not_found, "no_such_dataset", "the dataset has been deleted in the meantime");
   BlockTable table = co_await context.block_table(dataset, key.timestep);
   if (!table.unsummed_pages().empty()) {
-    const Time latest = frame.after(std::chrono::milliseconds(frame.limit_ms) / 2);
-    co_await parts_->examiner.hasten(table, frame.after(kPlacesPatience), latest);
+    co_await parts_->examiner.hasten(key, frame.after(kFramePatience));
     if (const BlockTable* now = context.catalog.replica().find(key); now && now->is_complete()) table = *now;
   }
   if (table.unsummed_pages().empty()) co_return require_no_seams(dataset->description, table);

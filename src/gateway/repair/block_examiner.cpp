@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLookAgain = 2s, kLongestRest = 1h;
 constexpr size_t kPagesAtOnce = 4, kMostTimestepsAtOnce = 4;
-constexpr double kBytesPerSecond = 50e6;  // That even a few slow holders examine.
 
 bool lacks_facts(const BlockTable& table) { return table.lacks_hashes() || !table.unsummed_pages().empty(); }
 
@@ -69,12 +68,9 @@ Async<> examine_timestep(Context& context, DatasetPtr dataset, uint32_t timestep
 
 BlockExaminer::BlockExaminer(Context& context) : context_(context) { spawn(context.node.loop(), run()); }
 
-Async<> BlockExaminer::hasten(BlockTable table, Time soon, Time latest) {
-  if (under_way_.size() >= kMostTimestepsAtOnce && !under_way_.contains(table.key())) co_return;
-  const uint64_t blocks = std::min<uint64_t>(table.unsummed_pages().size() * kPageBlocks, table.saved_count());
-  const Duration needed = from_seconds(static_cast<double>(blocks * block_bytes(table.geometry())) / kBytesPerSecond);
-  const std::function work = [this, key = table.key()](size_t) { return examine(key); };
-  const Time deadline = Clock::now() + needed <= latest ? latest : soon;
+Async<> BlockExaminer::hasten(TimestepKey key, Time deadline) {
+  if (under_way_.size() >= kMostTimestepsAtOnce && !under_way_.contains(key)) co_return;
+  const std::function work = [this, key](size_t) { return examine(key); };
   co_await result_by(deadline, work);
 }
 

@@ -10,9 +10,8 @@ class BlockExaminer {
  public:
   explicit BlockExaminer(Context& context);
 
-  // Examines the timestep at once, for a frame. It waits until `latest` if that should be enough, and otherwise only
-  // until `soon`. The work goes on afterwards.
-  Async<> hasten(BlockTable table, Time soon, Time latest);
+  // Examines the timestep at once, for a frame. It waits until the deadline, and the work goes on afterwards.
+  Async<> hasten(TimestepKey key, Time deadline);
 
  private:
   Async<> run();

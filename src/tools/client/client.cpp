@@ -27,6 +27,11 @@ void add_listed(const HttpAnswer& answer, Access& access) {
   if (listed.is_array()) add_gateways(access, listed.get<std::vector<std::string>>());
 }
 
+bool will_pass(const HttpAnswer& answer) {
+  return answer.status == static_cast<int>(FaultKind::over_limit) ||
+         (answer.status == static_cast<int>(FaultKind::conflict) && reason_of(answer) == "margins_unchecked");
+}
+
 }  // namespace
 
 Client::Client(Access access, size_t first_gateway) : access_(std::move(access)) {
@@ -49,7 +54,7 @@ HttpAnswer Client::with_backoff(Duration longest_wait, const std::function<HttpA
   const Time until = Clock::now() + longest_wait;
   for (Duration pause = kFirstPause;; pause = std::min(pause * 3 / 2, kLongestPause)) {
     HttpAnswer answer = ask();
-    if (answer.status != static_cast<int>(FaultKind::over_limit) || Clock::now() + pause > until) return answer;
+    if (!will_pass(answer) || Clock::now() + pause > until) return answer;
     if (reason_of(answer) == "gateway_full") current_ = (current_ + 1) % access_.gateways.size();
     std::this_thread::sleep_for(pause);
   }
