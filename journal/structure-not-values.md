@@ -23,7 +23,8 @@ The change took 1,731 lines out of the product and put 963 in, new features incl
   Nested shards hide their index, so such an array is read under two fill values, and what differs is absent.
 - **A hole in the array's own bytes.** The old check excused a hole if the stored blocks had many zeros, and skipped file systems with large blocks, since ZFS makes holes of zeros.
   But those include the parallel file systems on which ranks write. With no guess behind it, skipping would save half a file in silence, so a hole is refused everywhere.
-- **Not a hole in VTK.** Its library does not say where an array lies, so any hole counted against any array with a zero. That refused two fields of a real Athena++ dump, which had been copied sparsely.
+- **In legacy VTK, only a hole under the array's own heading.** Its library does not say where an array lies, so any hole counted against any array with a zero. That refused two fields of a real Athena++ dump, which had been copied sparsely.
+  The check was first dropped, but then a file that ranks write through MPI loaded half empty. An array is now taken to reach from its heading to the next one.
 - **The count of a join's parts.** File names, neighbours in the folder and coordinates that "begin a part short" are no longer consulted. A part that states only its own size, as VTK's writers do in `WholeExtent`, says nothing of the whole.
 - **A FITS unit is its own field, and a title is free text.** Three patterns had tried to tell a time of day from a simulation's time. Now only Athena's titles give a time.
 - **A clock that a dataset does not record.** 0.4.0 ignored `TIMEOFFS`, and a dataset does not say which release made it. So any such append needs `--times`, unless it repeats a saved timestep, whose values then prove the clock.
@@ -68,3 +69,5 @@ Of the reproductions of earlier loader bugs, one is retired.
 | `loads/half_written_hdf5`, its file `early.h5` | HDF5 has written zeros into the chunks that the writer never reached. I wrote the twin, a whole field that is zero in its upper half, and the two files are equal byte for byte. The load prints 50% zeros. | In `python/tests/test_unwritten.py`, the `early_hdf5` cases of `test_what_was_never_written_needs_the_users_word` and `test_zeros_that_a_file_stores_are_values` |
 
 Its second file, a virtual array that its sources do not cover, is still refused (`test_virtual_sources_must_cover_their_array_and_be_written`).
+
+A model other than the author read the deleted and replaced tests. All but two checked a guess from values or names, or have a successor. The two, holes in legacy VTK and in one record of NetCDF, are tested again.

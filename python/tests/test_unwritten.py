@@ -18,6 +18,10 @@ from dlvr.snapshot import Snapshot
 DENSE = 1 + np.random.default_rng(1).random((32, 32, 64), "f4")
 Z, Y, X = np.indices(DENSE.shape)
 BALL = DENSE * (np.hypot(np.hypot(Z - 16, Y - 16), X - 32) < 9)
+VTK_HEAD = (
+    b"# vtk DataFile Version 2.0\nrun\nBINARY\nDATASET STRUCTURED_POINTS\nDIMENSIONS 64 32 32\nORIGIN 0 0 0\n"
+    b"SPACING 1 1 1\nPOINT_DATA 65536\n"
+)
 FIELDS_WITH_ZEROS = {
     "a ball": BALL,
     "fading": (DENSE * np.exp(-(Z**2.0))).astype("f4"),
@@ -103,6 +107,11 @@ def classic_netcdf(values, planes):
     return write_planes("a.nc", Path("a.nc").read_bytes()[: -values.nbytes], values.astype(">f4"), planes)
 
 
+def legacy_vtk(values, planes):
+    """As ranks write it together through MPI."""
+    return write_planes("a.vtk", VTK_HEAD + b"SCALARS rho float\nLOOKUP_TABLE default\n", values.astype(">f4"), planes)
+
+
 def zarr_store(values, planes):
     store = new_array("store", values.shape, chunks=(1, 16, 64))
     for plane in planes:
@@ -110,7 +119,7 @@ def zarr_store(values, planes):
     return "store"
 
 
-WRITERS = npy, bov, fits_cube, hdf5, chunked_hdf5, early_hdf5, external_hdf5, classic_netcdf, zarr_store
+WRITERS = npy, bov, fits_cube, hdf5, chunked_hdf5, early_hdf5, external_hdf5, classic_netcdf, legacy_vtk, zarr_store
 
 
 @pytest.mark.parametrize("write", WRITERS)
@@ -148,6 +157,18 @@ def test_only_a_hole_in_its_own_timestep_or_view_counts():
     np.testing.assert_array_equal(whole(Volume(run[1].copy())), DENSE * (Z < 16))
 
 
+def test_only_a_hole_in_its_own_record_of_netcdf_counts():
+    require_holes()
+    with netCDF4.Dataset("a.nc", "w", format="NETCDF3_64BIT_OFFSET") as file:
+        file.set_fill_off()
+        names = [file.createDimension(*axis).name for axis in zip("tzyx", (None, *DENSE.shape), strict=True)]
+        rho = file.createVariable("rho", "f4", names)
+        rho[0], rho[1, :4], rho[1, 20:] = DENSE, DENSE[:4], DENSE[20:]
+    np.testing.assert_array_equal(whole(open_volume("a.nc", at=0)), DENSE)
+    with pytest.raises(BadVolume, match="hole"):
+        whole(open_volume("a.nc", at=1))
+
+
 def test_a_hole_in_a_part_is_named():
     require_holes()
     np.save("b.npy", DENSE)
@@ -155,12 +176,17 @@ def test_a_hole_in_a_part_is_named():
         whole(*join_parts([npy(DENSE, range(16)), "b.npy"], ranks=(2, 1, 1)))
 
 
-def test_a_sparse_copy_of_vtk_loads():
-    head = "# vtk DataFile Version 2.0\nrun\nBINARY\nDATASET STRUCTURED_POINTS\nDIMENSIONS 64 32 32\nORIGIN 0 0 0\n"
-    head += f"SPACING 1 1 1\nPOINT_DATA {BALL.size}\nSCALARS rho float\nLOOKUP_TABLE default\n"
-    Path("a.vtk").write_bytes(head.encode() + BALL.astype(">f4").tobytes() + b"\n")
+def test_only_a_hole_in_its_own_array_of_vtk_counts():
+    require_holes()
+    speckled, wind = DENSE * (X != 5), np.stack([BALL] * 3, -1)
+    content = VTK_HEAD
+    for heading, values in (b"SCALARS a float\nLOOKUP_TABLE default", speckled), (b"VECTORS the%20wind float", wind):
+        content += b"%s\n%s\n" % (heading, values.astype(">f4").tobytes())
+    Path("a.vtk").write_bytes(content)
     subprocess.run(["cp", "--sparse=always", "a.vtk", "b.vtk"], check=True)
-    np.testing.assert_array_equal(whole(open_volume("b.vtk")), BALL)
+    np.testing.assert_array_equal(whole(open_volume("b.vtk", "a")), speckled)
+    with pytest.raises(BadVolume, match="hole"):
+        whole(open_volume("b.vtk", "the wind/1"))
 
 
 MASKS = {

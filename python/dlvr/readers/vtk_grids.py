@@ -8,8 +8,10 @@ import locale
 import re
 import tempfile
 from collections.abc import Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
+from urllib.parse import unquote
 
 import numpy as np
 import numpy.typing as npt
@@ -17,6 +19,7 @@ import numpy.typing as npt
 from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along
 from ..metadata.described import Described
+from ..metadata.holes import hole_between
 from .vtk_xml import require_plain_numbers
 
 TIME_NAMES = "TimeValue", "Time", "TIME"
@@ -24,6 +27,7 @@ _GHOSTS, _VALID_POINTS = "vtkGhostType", "vtkValidPointMask"
 _DUPLICATE, _HIDDEN_POINT, _HIDDEN_CELL = 1, 2, 32  # Bits of vtkGhostType.
 _COMPARED_BYTES = 1 << 16
 _NUMBER = re.compile(rb"[-+]?\d")
+_HEADING = re.compile(rb"(?:SCALARS|VECTORS|NORMALS|TENSORS|FIELD) +([!-~]+) +\w")
 # A title is free text. Only Athena's, in all its versions, is known to give the simulation's time.
 _ATHENAS_TITLE = re.compile(
     r"(?:(?:# )?Athena\S* data|(?:CONSERVED|PRIMITIVE) vars|Really cool Athena data)"
@@ -59,6 +63,20 @@ def _checked_text(path: Path) -> Iterator[Path]:
         )
 
 
+def _holes_by_name(path: Path) -> dict[str, str]:
+    """VTK does not say where a legacy file's arrays lie, so each is taken to reach from its heading to the next."""
+    with path.open("rb") as file:
+        if not hole_between(file.fileno(), 0, size := path.stat().st_size):
+            return {}
+        headings = list(_HEADING.finditer(file.read()))
+        ends = [*(heading.start() for heading in headings), size][1:]
+        return {
+            unquote(heading[1].decode()): hole
+            for heading, end in zip(headings, ends, strict=True)
+            if (hole := hole_between(file.fileno(), heading.end(), end))
+        }
+
+
 def read_legacy_vtk(path: Path) -> dict[str, Described]:
     from vtkmodules.vtkIOLegacy import vtkDataSetReader
 
@@ -70,7 +88,10 @@ def read_legacy_vtk(path: Path) -> dict[str, Described]:
         grid = read_grid(reader, checked)
     athenas = _ATHENAS_TITLE.match(title := (reader.GetHeader() or "").strip())
     arrays = arrays_of(grid, float(athenas[1]) if athenas else None)
+    holes = _holes_by_name(path)
     for array in arrays.values():
+        if hole := holes.get(array.field.rpartition("/")[0] if array.group else array.field):
+            array.find_gap = partial(lambda gap, _: gap, hole)
         if array.time is None and _TIME_IN_TITLE.search(title):
             array.doubt_of_time = (
                 f"its title, {title!r}, may give the simulation's time, or the time of day. Give its time with "
