@@ -49,3 +49,6 @@ A mean must leave out fill values, so a file's numbers are now decoded before th
 ## A wrong guess
 
 I kept the rule that a voxel has data if its centre has. With an odd number of voxels the middle one's centre lies in the hole inside the first shell, and the whole core vanished again. A voxel that is mostly covered now has data too.
+
+A model other than the author checked the four tests that now compare means. Their tolerances were set after measuring, and one test had moved to a smaller box, inside the mesh.
+Its former box is tested again. There the voxels are wider than the finest cells, and the mean error is 1.6% of the local jump, so that case allows 2% and not 1%.

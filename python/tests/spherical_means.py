@@ -13,7 +13,7 @@ def values_at(places, edges, cells):
     return np.pad(cells, 1, constant_values=np.nan)[tuple(map(np.digitize, along, edges))]
 
 
-def check_means(volume, true_values):
+def check_means(volume, true_values, mean_error=0.01):
     """`true_values` takes the r, theta and phi of some places."""
     found = volume.read(tuple(map(slice, volume.shape)))
     corners = (np.indices(np.add(found.shape, 2))[::-1].T - 1) * volume.spacing + volume.origin  # With a rim.
@@ -33,4 +33,4 @@ def check_means(volume, true_values):
     # The errors are measured by how much the cells differ around a voxel. So well within a cell, none is allowed.
     errors, spans = abs(found - points.mean(0))[has_data], (high - low)[has_data]
     assert np.all(errors <= 0.15 * spans + 1e-6 * abs(found[has_data]))  # A ring can misplace an eighth of a voxel.
-    assert errors.mean() < 0.01 * spans.mean()
+    assert errors.mean() < mean_error * spans.mean()

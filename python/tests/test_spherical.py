@@ -53,6 +53,23 @@ def test_so_is_that_of_cells_about_a_voxel_thick(side, cells):
     assert mass == pytest.approx(volumes[cells].sum(), rel=0.01)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a voxel at the grid's edge counts whole or not at all")
+@pytest.mark.parametrize(
+    ("r", "theta", "cells"),
+    [
+        pytest.param(np.r_[0.2, 0.205, 0.6, 1], np.linspace(0, np.pi, 9), np.s_[0], id="a skin on the inner boundary"),
+        pytest.param(np.linspace(0.5, 1, 9), np.pi / 2 + np.r_[-0.05, 0, 0.05], np.s_[:], id="a grid that is a disc"),
+    ],
+)
+def test_so_is_that_at_the_grids_own_edge(r, theta, cells):
+    volumes = np.einsum("i,j,k", np.diff(r**3) / 3, -np.diff(np.cos(theta)), np.diff(PHI))
+    density = np.zeros(volumes.shape)
+    density[cells] = 1
+    volume = from_spherical(density, r=r, theta=theta, phi=PHI, axes="xyz", side=32)
+    mass = np.nansum(whole(volume), dtype=float) * np.prod(volume.spacing)
+    assert mass == pytest.approx(volumes[cells].sum(), rel=0.02)
+
+
 def test_a_voxel_is_the_same_in_every_piece():
     volume = from_arrays(np.random.default_rng(0).random(VOLUMES.shape), side=20)
     np.testing.assert_array_equal(in_pieces(volume).T, whole(volume))

@@ -273,7 +273,12 @@ def test_a_box_that_is_empty_or_would_wrap_is_refused():
         from_yt(dataset.sphere("c", 0.4), ("stream", "f"))
 
 
-def test_a_refined_spherical_mesh_has_the_means_of_its_finest_cells():
+@pytest.mark.parametrize(
+    ("box", "mean_error"),
+    [({"low": (900, -610, -403), "high": (1900, 390, 290)}, 0.01), ({"low": (-2600, -2510, -1003)}, 0.02)],
+    ids=["cells of several voxels", "voxels of several cells, and beyond the mesh"],
+)
+def test_a_refined_spherical_mesh_has_the_means_of_its_finest_cells(box, mean_error):
     bounds = np.array([[0.5, 2.5], [0, np.pi], [0, 2 * np.pi]])
     grids = [
         {"left_edge": bounds @ [1 - low, low], "right_edge": bounds @ [1 - high, high], "level": level}
@@ -281,15 +286,7 @@ def test_a_refined_spherical_mesh_has_the_means_of_its_finest_cells():
         for level, low, high in ((0, 0, 1), (1, 0.25, 0.75))
     ]
     dataset = yt.load_amr_grids(grids, [8] * 3, bounds, geometry="spherical", length_unit="km")
-    volume = from_yt(
-        dataset,
-        ("gas", "density"),
-        side=20,
-        low=(900, -610, -403),
-        high=(1900, 390, 290),
-        length_units="m",
-        units="kg/m**3",
-    )
+    volume = from_yt(dataset, ("gas", "density"), side=20, length_units="m", units="kg/m**3", **box)
     assert volume.shape == (14, 20, 20)
 
     def finest(places):
@@ -300,7 +297,7 @@ def test_a_refined_spherical_mesh_has_the_means_of_its_finest_cells():
         return 1000 * np.where(np.isnan(fine), coarse, fine)
 
     field = "gas", "density"
-    check_means(volume, finest)
+    check_means(volume, finest, mean_error)
 
 
 def test_a_stretched_spherical_grid():
