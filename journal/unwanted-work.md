@@ -38,3 +38,5 @@ The same four drags then ended after 1.5 to 2.1 s, with half or all of the rays.
 - A holder's speed is one number that a single gap can cut a thousandfold. See [the refusal amid a move](bugs/frame-refused-amid-a-move.md).
 - To decline a task costs a slow holder about as much as to draw a small one, and the simulator's holders pay too little for it to show. Retries need a bound on messages, and not only on effort. See [the slowdown](bugs/sketches-doubled-in-a-slowdown.md).
 - Three times are called the deadline: when the picture is taken, when a timeout becomes true, and when a task is due. Code that used the first for the second wrote false events.
+
+A model other than the author checked the three tests that were replaced with this work. No limit, workload or seed was loosened, and the scripted holder's new order is the real one's.
