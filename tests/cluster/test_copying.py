@@ -83,6 +83,32 @@ def test_an_unfinished_load_goes_on_under_the_new_name(start_cluster, tmp_path, 
     )
 
 
+def test_a_copy_that_a_loss_has_sealed_points_back_to_its_source(start_cluster):
+    cluster = start_cluster(holders=3)
+    noise = Noise(cluster, side=2)
+    assert is_saved(noise.put(0))
+    cluster.run("dataset copy", "noise", "twin")
+    assert is_saved(noise.put(1))
+    lose_catalog(cluster)
+    cluster.run("recover", check=False)
+    refusal = cluster.call("POST", "/v1/datasets/twin/copy", {"source": "noise"}).json()
+    assert refusal["reason"] == "sealed" and "`dlvr dataset copy noise NEW`" in refusal["message"]
+    cluster.run("dataset copy", "noise", "other")
+    assert (saved(cluster, "twin"), saved(cluster, "other")) == ([0], [0, 1])
+
+
+def test_a_loader_whose_plan_is_from_before_a_loss_is_told_to_copy(start_cluster):
+    """The holders' numbers in its commit mean nothing any more, so this one has none."""
+    cluster = start_cluster(holders=3)
+    Noise(cluster)
+    dataset_id = int(cluster.call("GET", "/v1/datasets/noise").json()["id"], 16)
+    commit = b"\x0a\x05noise\x11" + dataset_id.to_bytes(8, "little") + b"\x22\x00"
+    assert cluster.call("POST", "/v1/ingest/commit", commit).status == 400
+    lose_catalog(cluster)
+    cluster.run("recover")
+    assert cluster.call("POST", "/v1/ingest/commit", commit).json()["reason"] == "sealed"
+
+
 def test_a_repeat_adds_what_has_come_since_and_mixes_no_datasets(start_cluster):
     cluster = start_cluster(holders=3)
     client = dlvr.Client.local(cluster.dir)

@@ -88,14 +88,23 @@ Async<Answer> post_copy(Call& call) {
   call.permit.narrow({.dataset = copy.id, .is_given_up = hang_up_of(call.caller)});
   const auto compare = [&] { return growth_of(source.description, copy.description); };
   const std::optional<AppendRequest> growth = co_await call.off_loop(compare);
-  if (growth) co_await data.append(to.dataset, *growth, DataService::Filler::uploads, call.permit);
 
   const uint32_t timesteps = source.description.timesteps;
   size_t left_out = 0;
-  for (TimeSlice slice; to.timestep < timesteps; from.timestep = ++to.timestep) {
-    const std::function tick = [&](double done) { return hooks.tick((to.timestep + done) / timesteps); };
-    left_out += co_await data.copy(from, to, call.permit, tick);
-    co_await slice.yield_if_spent();
+  try {
+    if (growth) co_await data.append(to.dataset, *growth, DataService::Filler::uploads, call.permit);
+    for (TimeSlice slice; to.timestep < timesteps; from.timestep = ++to.timestep) {
+      const std::function tick = [&](double done) { return hooks.tick((to.timestep + done) / timesteps); };
+      left_out += co_await data.copy(from, to, call.permit, tick);
+      co_await slice.yield_if_spent();
+    }
+  } catch (const Fault& fault) {
+    if (fault.reason != "sealed") throw;
+    // The usual advice would be to copy this unfinished copy.
+    throw Fault(fault.kind, fault.reason,
+                fmt::format("the copy \"{0}\" is sealed, since it was made before a loss of the catalog, and it lacks "
+                            "part of \"{1}\". Copy that to another name: `dlvr dataset copy {1} NEW`",
+                            request.name, request.source));
   }
   if (left_out > 0) {
     throw Fault(FaultKind::unavailable, "no_live_copy",

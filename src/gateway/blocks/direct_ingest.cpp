@@ -64,8 +64,7 @@ void describe_holders(const Roster& roster, Detours& detours, wire::IngestPlan& 
   }
 }
 
-BlockChange checked_change(const wire::StoredBlock& stored, const Geometry& geometry, const Roster& roster) {
-  require_block(geometry, stored.block());
+BlockChange checked_change(const wire::StoredBlock& stored, const Roster& roster) {
   require_wire(stored.summary().size() == sizeof(Summary), "a summary of another size");
   require_wire(stored.replicas_size() == kCopies, "a block needs three homes");
   BlockChange change{.block = stored.block(), .fingerprint = stored.fingerprint(), .summary = Summary()};
@@ -140,14 +139,17 @@ Async<wire::IngestReceipt> commit_ingest(Context& context, Recovery& recovery, w
       co_await find_same_dataset(context, commit.dataset(), commit.dataset_id(), commit.timestep());
   const UploadTarget target{dataset, commit.timestep(), std::move(permit)};
 
-  std::vector<BlockChange> changes;
   std::set<BlockId> seen;
   for (const wire::StoredBlock& stored : commit.blocks()) {
+    require_block(target.geometry(), stored.block());
     require_wire(seen.insert(stored.block()).second, "a block is listed twice");
-    changes.push_back(checked_change(stored, dataset->description.geometry, context.roster));
   }
   co_await require_uploadable(context, target, std::vector(seen.begin(), seen.end()));
   co_await require_not_forgotten(context, recovery, target, std::vector(seen.begin(), seen.end()));
+  // Only now, since a catalog that was lost since the plan numbers its holders anew, and the refusal must name the
+  // loss.
+  std::vector<BlockChange> changes;
+  for (const wire::StoredBlock& stored : commit.blocks()) changes.push_back(checked_change(stored, context.roster));
   const std::vector<Recorded> results = co_await record_upload(context, target, changes);
   wire::IngestReceipt receipt;
   for (size_t i = 0; i < changes.size(); ++i) {
