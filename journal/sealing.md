@@ -80,13 +80,13 @@ We ran the 73 scripted cases about losses, rollbacks, upgrades and operating. Th
 | `rollback/old_folders_after_an_empty_catalog_revive_tokens` | Likewise | `test_generations.py::test_a_catalog_that_was_left_behind_revives_no_token` |
 | `rollback/old_drains_undo_a_deletion` | Likewise | `test_generations.py::test_one_group_does_not_settle_what_was_deleted`, `test_recovery.py::test_holders_that_were_drained_since_the_backup_are_not_waited_for` |
 | `rollback/recover_is_silent_about_an_undone_deletion` | Likewise | `test_hidden_datasets.py::test_an_older_upload_on_holders_that_were_written_off_undoes_no_deletion` |
-| `rollback/series_is_short_while_recovering`, `recorded/series_in_recovery_is_short` | Likewise | `test_recovery_gate.py::test_all_timesteps_are_all_or_none` |
-| `recorded/live_dataset_is_called_deleted` | Likewise | `test_recovery_gate.py::test_a_pinned_dataset_is_not_called_deleted` |
+| `rollback/series_is_short_while_recovering`, `recorded/series_in_recovery_is_short` | Likewise | `test_recovery_gate.py::test_a_series_is_whole_or_put_off_throughout_a_recovery`, `test_all_timesteps_are_all_or_none` |
+| `recorded/live_dataset_is_called_deleted` | Likewise | `test_recovery_gate.py::test_a_series_is_whole_or_put_off_throughout_a_recovery`, `test_a_pinned_dataset_is_not_called_deleted` |
 | `upgrading/restore_revives_spent_write_offs` | Its `dlvr recover` has no `--hosts`. Right with an operator. | `test_generations.py::test_write_offs_that_had_ended_do_not_come_back` |
 | `rollback/running_gateway_hides_a_rollback` | With an operator its first round is right, and its second uploads to the sealed dataset. | `test_small_rollbacks.py`, `test_sealing.py::test_a_gateway_that_starts_late_brings_no_second_loss` |
 | `rollback/load_across_a_rollback_loses_a_block` | Uploads to the sealed dataset | `test_small_rollbacks.py`, `test_sealing.py::test_a_known_loss_awaits_the_operator_and_seals` |
 | `operator/restore_after_drain` | Awaits the list | `test_recovery.py::test_blocks_that_were_moved_since_the_backup_are_readable_though_their_holders_are_full` |
-| `operating/drain_after_restore_loses_blocks` | Its drain awaits the list. | `test_drain.py::test_blocks_that_a_restored_catalog_has_forgotten_can_still_be_recovered` |
+| `operating/drain_after_restore_loses_blocks` | Its drain awaits the list. | `test_drain.py::test_copies_that_a_restored_catalog_has_elsewhere_are_moved_first` |
 | `operating/member_missed_the_restore`, `operating/second_restore_is_overwritten` | Their loads await the list. | `test_catalog.py::test_members_that_missed_a_restore_join_the_restored_catalog` |
 | `operating/stolen_holder_cannot_be_revoked` | Likewise | `test_sessions.py::test_a_restore_lets_no_lost_key_back_in`, `test_a_holder_that_has_never_joined_can_be_revoked` |
 
@@ -102,4 +102,4 @@ These still pass, but no longer test what they were written for, because the ste
 | `rollback/restore_overlooks_newer_holders` | `test_recovery_quorums.py::test_a_backup_from_before_any_dataset_overlooks_no_holder` |
 | `rollback/deletion_in_a_recovery_does_not_hold`, `recorded/deletion_after_restore_is_undone` | `test_rival_evidence.py::test_a_deletion_in_a_recovery_waits_for_the_holders_of_an_older_upload`, `test_recovery_gate.py::test_a_deletion_does_not_hit_the_predecessor` |
 | `operating/restore_leaves_disks_full` | `test_recovery.py::test_what_happened_since_an_old_backup_comes_back` |
-| `upgrading/revoked_holder_returns_after_the_stopgap`, `upgrading/restore_forgets_a_retirement` | Both are right with an operator. `test_generations.py::test_revoked_holders_that_start_first_after_a_restore_stay_out`, `test_a_retirement_outlasts_a_restore` |
+| `upgrading/revoked_holder_returns_after_the_stopgap`, `upgrading/restore_forgets_a_retirement` | Both are right with an operator. `test_recovery_gate.py::test_a_holder_stays_revoked_though_a_gateway_is_shut_out_with_the_restore`, `test_generations.py::test_a_retirement_outlasts_a_restore` |

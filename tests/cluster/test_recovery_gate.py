@@ -2,11 +2,17 @@
 
 from __future__ import annotations
 
+import re
+
+import pytest
+
+from catalog_records import lose_catalog
 from harness import Answer, Cluster, StartCluster, wait_for
-from test_forgetful_catalog import SERIES, only_these_run, put_images_back, restore, take_images
+from test_forgetful_catalog import SERIES, append_and_save, only_these_run, put_images_back, restore, take_images
+from test_generations import await_memory
 from test_recovery import await_recovery
 from test_unheard_holders import NO_REPAIR, put
-from uploads import Noise, is_saved
+from uploads import Noise, block_bytes_on, is_saved
 
 HISTOGRAM = "/v1/datasets/noise/timesteps/0/histogram"
 
@@ -92,3 +98,53 @@ def test_all_timesteps_are_all_or_none(start_cluster: StartCluster) -> None:
     only_these_run(cluster, cluster.holders)
     await_recovery(cluster)
     assert len(statistics(timesteps="all").body.splitlines()) == 2
+
+
+@pytest.mark.parametrize("loss", ["restored", "emptied"])
+def test_a_series_is_whole_or_put_off_throughout_a_recovery(start_cluster: StartCluster, loss: str) -> None:
+    cluster = start_cluster(holders=3)
+    dataset_id = cluster.call("PUT", "/v1/datasets/run", SERIES).json()["id"]
+    assert is_saved(put(cluster, 0, 0).status)
+    cluster.back_up(cluster.dir / "old.db")
+    for time in range(1, 30):
+        append_and_save(cluster, time)
+    restore(cluster, cluster.holders) if loss == "restored" else lose_catalog(cluster)
+    series = {"kind": "statistics", "dataset": "run", "timesteps": "all", "dataset_id": dataset_id}
+
+    def ask() -> Answer | None:
+        answer = cluster.call("POST", "/v1/reductions", series)
+        return None if is_put_off(answer) else answer
+
+    first = wait_for(ask, "an answer", pause_s=0.001)
+    assert (first.status, len(first.body.splitlines())) == (200, 30), first
+
+
+@pytest.mark.parametrize("gateway_is", ["intact", "wiped"])
+def test_a_holder_stays_revoked_though_a_gateway_is_shut_out_with_the_restore(
+    start_cluster: StartCluster, gateway_is: str
+) -> None:
+    """The gateway that starts last is the one whose signature the holders keep."""
+    cluster = start_cluster(holders=4, gateways=2)
+    stolen, (staying, signer) = cluster.holders[3], cluster.gateways
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run("keys revoke", stolen.id)
+    stolen.kill()
+    signer.restart()
+    cluster.wait_until_serving()
+    Noise(cluster, side=1, name="older").put_all(gateway=1)
+    await_memory(cluster)
+
+    signer.kill()
+    staying.kill() if gateway_is == "intact" else staying.wipe()
+    settings = re.sub(r"(?m)^revoked = .*$", "", staying.config_file.read_text())
+    staying.config_file.write_text(f'revoked = ["{signer.id}"]\n{settings}')
+    cluster.restore(cluster.dir / "old.db")
+    for node in *cluster.catalog, staying, stolen:
+        node.restart()
+    # With the gateway's disk gone too, nothing proves the revocation, and only the list keeps the holder out.
+    listed = {"holders": [holder.id for holder in cluster.holders if gateway_is == "intact" or holder != stolen]}
+    wait_for(lambda: cluster.call("POST", "/v1/recovery/holders", listed).status == 200, "the list")
+    await_recovery(cluster)
+    Noise(cluster).put_all()
+    assert gateway_is == "wiped" or cluster.revoked() == [stolen.id]
+    assert not stolen.running or block_bytes_on(stolen) == 0
