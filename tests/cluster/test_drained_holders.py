@@ -38,12 +38,12 @@ def test_a_recovery_records_no_holder_that_was_emptied_since_its_listing(start_c
     cluster.back_up(cluster.dir / "old.db")
     noise = Noise(cluster, side=6).put_all()
     cluster.up("--holders", 4)
-    cluster.fault("slow", slow, 1000)
     cluster.gateways[0].kill()
     cluster.restore(cluster.dir / "old.db")
     for node in cluster.catalog + cluster.gateways:
         node.restart()
     cluster.wait_until_serving()
+    cluster.fault("slow", slow, 1000)  # No sooner, or it could not even join.
     cluster.list_holders()
     wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").status == 200, "the recovery to begin reading")
     drain_as_far_as_it_goes(cluster, leaver)

@@ -154,7 +154,7 @@ def test_nothing_is_saved_in_a_dataset_that_a_recovery_would_delete(
 
     put = cluster.call("PUT", "/v1/datasets/run/timesteps/0/blocks/0", values.tobytes())
     assert (put.status, put.json()["reason"]) in ((404, "no_such_dataset"), (409, "not_recovered"))
-    assert "deleted again: run" in cluster.run("recover").stdout
+    assert "0 blocks in 0 datasets" in cluster.run("recover").stdout
     cluster.run(*load)
     cluster.run("recover")
     assert (read_back(cluster, "run", 0) == values).all()

@@ -203,6 +203,18 @@ def test_a_gateway_that_starts_late_brings_no_second_loss(start_cluster: StartCl
     newer.put_all(gateway=1)
 
 
+def test_a_gateway_notices_images_of_a_catalog_that_it_never_ran_on(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    volume, token = Noise(cluster, side=1), cluster.run("token create", "ada").stdout.strip()
+    take_images(cluster)
+    go_back(cluster, "all emptied")
+    cluster.run("recover")
+    await_memory(cluster)
+    go_back(cluster, "old images")
+    await_recovery(cluster)
+    assert is_sealed(volume, 0) and verdicts_on(cluster, token) == [401]
+
+
 def test_a_holder_that_is_not_on_the_list_stays_out_until_it_is(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster("--set", "repair_grace_s=0", holders=4)
     unlisted, hosts = cluster.holders[0], tmp_path / "hosts.txt"

@@ -109,7 +109,10 @@ void CatalogMemory::forget_if_sound() {
 }
 
 bool CatalogMemory::has_gone_back(ClusterId catalog) const {
-  return (seen_.catalog() == catalog && seen_.revision() > first_revision_) ||
+  // Every successor of a catalog with an epoch has one too.
+  const bool lacks_epoch =
+      seen_.epoch() != 0 && context_.catalog.directory().epoch == 0 && seen_.authority() == authority_;
+  return (seen_.catalog() == catalog && seen_.revision() > first_revision_) || lacks_epoch ||
          std::ranges::count(seen_.former_catalogs(), catalog) > 0;
 }
 
