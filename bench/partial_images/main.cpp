@@ -161,7 +161,8 @@ int main(int argc, char** argv) {
   CLI::App program("Bytes, time and error of partial images");
   program.option_defaults()->always_capture_default();
   program.add_option("--side", options.volume_side, "Of the volume")->check(CLI::Range(32, 2048));
-  program.add_option("--edge", options.edge, "Blocks along one partial image's cube")->check(CLI::Range(1, 64));
+  program.add_option("--edge", options.edge, "Blocks along one partial image's cube")
+      ->check(CLI::IsMember({1, 2, 4, 8, 16, 32, 64}));
   program.add_option("--level", options.level)->check(CLI::Range(0, 3));
   program.add_option("--grid", options.grid, "Each halves the rays")->check(CLI::Range(0, dlvr::kRayGrids - 1));
   program.add_option("--threads", options.threads, "For drawing, which is not timed")->check(CLI::PositiveNumber);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "common/base/parallel.h"
+#include "common/volume/depth_order.h"
 #include "common/volume/keys.h"
 #include "image/composite/ray_image.h"
 #include "image/render/brick.h"
@@ -34,18 +35,6 @@ struct Span {
 
 // Pictures are a whole number of quads wide and of stripes high.
 int pixels_in_stripe(const View& view) { return view.width * kStripeRows; }
-
-// Nearer blocks have lower ranks.
-int depth_rank(const Geometry& geometry, const Camera& camera, BlockId id) {
-  const Index3 at = geometry.block_at(id);
-  int rank = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    const int along = camera.target[axis] > camera.position[axis] ? at[axis] : -at[axis];
-    const int from_camera = at[axis] - static_cast<int>(std::floor(camera.position[axis] / geometry.block));
-    rank += camera.lens == Lens::perspective ? std::abs(from_camera) : along;
-  }
-  return rank;
-}
 
 // One block's part of one stripe.
 struct Piece {
@@ -123,16 +112,18 @@ LoadedVolume::LoadedVolume(const VolumeSource& source, int block, int threads)
 Ranking measure_blocks(const LoadedVolume& volume, const View& view, Ranking ranking) {
   const auto optics = make_optics(view.transfer);
   std::vector<std::pair<RankedBlock*, std::vector<std::unique_ptr<Caster>>>> nearest_first;
-  for (RankedBlock& block : ranking) {
+  const BlockTree tree(volume.geometry);
+  std::vector<TreeBox> boxes;
+  for (const RankedBlock& block : ranking) boxes.push_back(tree.leaf(block.id));
+  for (const uint32_t rank : front_to_back(volume.geometry, view.camera, boxes)) {
+    RankedBlock& block = ranking[rank];
     block = {.id = block.id, .first_stripe = block.first_stripe, .end_stripe = block.end_stripe};
     auto& casters = nearest_first.emplace_back(&block, 0).second;
     for (const auto& brick : volume.bricks[block.id]) {
-      const Scene scene{IndexBox::of(volume.geometry.block_at(block.id)), {brick}};
+      const Scene scene{tree.blocks_of(boxes[rank]), {brick}};
       casters.push_back(std::make_unique<Caster>(volume.geometry, view, optics, scene));
     }
   }
-  std::ranges::sort(nearest_first, {},
-                    [&](const auto& entry) { return depth_rank(volume.geometry, view.camera, entry.first->id); });
 
   std::mutex mutex;
   int foreground = 0;

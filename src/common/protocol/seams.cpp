@@ -7,6 +7,7 @@
 #include "common/base/hash.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/seams.pb.h"
+#include "common/volume/block_tree.h"
 
 namespace dlvr {
 namespace {
@@ -23,11 +24,7 @@ uint64_t steps_from_zero(float value) {
 
 // `pair` is the same for both blocks, and `is_lower` is not.
 void add_shared(const Voxels& own, const IndexBox& other, uint64_t pair, bool is_lower, SeamSums& seams) {
-  IndexBox both;
-  for (int axis = 0; axis < 3; ++axis) {
-    both.low[axis] = std::max(own.box.low[axis], other.low[axis]);
-    both.high[axis] = std::min(own.box.high[axis], other.high[axis]);
-  }
+  const IndexBox both = overlap(own.box, other);
   uint64_t counter = scramble(pair * kLevels + own.level);
   for (int z = both.low[2]; z < both.high[2]; ++z) {
     for (int y = both.low[1]; y < both.high[1]; ++y) {
@@ -61,16 +58,12 @@ SeamSums& SeamSums::operator+=(const SeamSums& other) {
 }
 
 SeamSums seam_sums(const Geometry& geometry, BlockId block, const BlockLevels& levels) {
-  const Index3 at = geometry.block_at(block);
-  const IndexBox around{{at[0] - 1, at[1] - 1, at[2] - 1}, {at[0] + 2, at[1] + 2, at[2] + 2}};
+  const BlockTree tree(geometry);
   SeamSums seams{.blocks = 1};
-  for (int64_t n = 0; n < around.count(); ++n) {
-    const IndexBox neighbour = IndexBox::of(around.at(n));
-    if (neighbour.low == at || !geometry.grid().contains(neighbour)) continue;
-    const BlockId other = geometry.block_id(neighbour.low);
+  for (const BlockId other : tree.neighbours(block)) {
     const uint64_t pair = uint64_t{std::min(block, other)} << 32 | std::max(block, other);
     for (Level level = 0; level < kLevels; ++level)
-      add_shared(levels[level], geometry.voxels_of(neighbour, level, kBorder), pair, block < other, seams);
+      add_shared(levels[level], tree.voxels_of(tree.leaf(other), level, kBorder), pair, block < other, seams);
   }
   return seams;
 }

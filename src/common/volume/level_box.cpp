@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/base/fault.h"
+#include "common/volume/block_tree.h"
 
 namespace dlvr {
 
@@ -63,12 +64,8 @@ IndexBox LevelBox::blocks(const Geometry& geometry) const {
 }
 
 LevelBox LevelBox::part_in(const Geometry& geometry, BlockId block) const {
-  IndexBox part = geometry.voxels_of(IndexBox::of(geometry.block_at(block)), level);
-  for (int axis = 0; axis < 3; ++axis) {
-    part.low[axis] = std::max(part.low[axis], voxels.low[axis]);
-    part.high[axis] = std::max(part.low[axis], std::min(part.high[axis], voxels.high[axis]));
-  }
-  return {level, part};
+  const BlockTree tree(geometry);
+  return {level, overlap(tree.voxels_of(tree.leaf(block), level), voxels)};
 }
 
 size_t LevelBox::block_bytes(const Geometry& geometry) const {

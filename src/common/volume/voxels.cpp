@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/huge_pages.h"
+#include "common/volume/tree_box.h"
 
 namespace dlvr {
 namespace {
@@ -69,12 +70,8 @@ BlockLevels make_levels(const Geometry& geometry, BlockId block, std::span<const
 }
 
 void copy_overlap(const IndexBox& from_box, std::span<const float> from, const IndexBox& to_box, std::span<float> to) {
-  IndexBox both;
-  for (int axis = 0; axis < 3; ++axis) {
-    both.low[axis] = std::max(from_box.low[axis], to_box.low[axis]);
-    both.high[axis] = std::min(from_box.high[axis], to_box.high[axis]);
-    if (both.size(axis) <= 0) return;
-  }
+  const IndexBox both = overlap(from_box, to_box);
+  if (is_empty(both)) return;
   for (int z = both.low[2]; z < both.high[2]; ++z) {
     for (int y = both.low[1]; y < both.high[1]; ++y) {
       const Index3 start{both.low[0], y, z};

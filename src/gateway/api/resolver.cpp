@@ -118,7 +118,7 @@ Async<ReadyTimestep> Resolver::colours_for(TimestepKey key, std::string colours,
 }
 
 Async<> Resolver::count(std::shared_ptr<const TimestepFacts> facts, std::shared_ptr<Count> into) {
-  const auto work = [facts] { return std::make_shared<const ValueHistogram>(facts->geometry, facts->summaries); };
+  const auto work = [facts] { return std::make_shared<const ValueHistogram>(facts->tree, facts->summaries); };
   into->values = co_await run_on(workers_, work);
   into->ended.notify_all();
 }
@@ -140,7 +140,7 @@ Async<std::shared_ptr<const ValueHistogram>> Resolver::values_of(std::shared_ptr
 Async<std::shared_ptr<const ValueHistogram>> Resolver::values_for(std::shared_ptr<const TimestepFacts> facts,
                                                                   std::optional<FrameLimit> frame) {
   if (!frame) co_return co_await values_of(facts);
-  const int needed_ms = static_cast<int>(kLimitMsPerCountedBlock * facts->geometry.block_count());
+  const int needed_ms = static_cast<int>(kLimitMsPerCountedBlock * facts->tree.leaf_count());
   const bool can_wait =
       needed_ms <= frame->limit_ms || Clock::now() > frame->arrived + kGraceMs * std::chrono::milliseconds(1);
   auto values = co_await values_of(facts, can_wait ? frame->due : frame->after(kCountingPatience));

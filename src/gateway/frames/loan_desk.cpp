@@ -3,6 +3,7 @@
 #include "common/net/detours.h"
 #include "common/net/ticket.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/task_blocks.h"
 
 namespace dlvr {
 namespace {
@@ -14,9 +15,8 @@ wire::LoanTerms terms_for(const Subject& subject, const Task& task, const Lender
   wire::LoanTerms terms;
   *terms.mutable_of() = to_wire(lender.of_colours && subject.colours ? subject.colours->timestep : subject.timestep);
   *terms.mutable_geometry() = to_wire(subject.geometry);
-  for (int64_t n = 0; n < task.blocks.count(); ++n) {
-    if ((*task.levels)[n] != kMissing) terms.add_blocks(subject.geometry.block_id(task.blocks.at(n)));
-  }
+  for_each_drawn_block(subject.geometry, task,
+                       [&](size_t /*offset*/, BlockId id, Level /*level*/) { terms.add_blocks(id); });
   return terms;
 }
 

@@ -8,6 +8,7 @@
 
 #include "common/base/hash.h"
 #include "common/protocol/frame.h"
+#include "common/protocol/task_blocks.h"
 #include "common/volume/effort.h"
 #include "gateway/plan/borrowing.h"
 #include "gateway/plan/colours.h"
@@ -158,11 +159,11 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::
     is_found[holder] = true;
     found.push_back({holder, region});
   };
-  const Geometry& geometry = timestep_.facts->geometry;
+  const BlockTree& tree = timestep_.facts->tree;
   for (Level region = finest; region > 0; --region) {
-    const IndexBox cell = geometry.cell_around(piece.box.low, region_edge(geometry.block, region));
-    if (!cell.contains(piece.box)) continue;
-    const RegionMap::Holders holders = region_holders(fleet_, timestep_, region, geometry.block_id(cell.low));
+    const TreeBox cube = tree.region_around(TreeBox::block(piece.box.low, piece.tier), region);
+    if (!tree.blocks_of(cube).contains(piece.box)) continue;
+    const RegionMap::Holders holders = region_holders(fleet_, timestep_, region, tree.id_of(cube));
     found.reserve(found.size() + holders.size() + kCopies);
     for (const HolderId holder : holders) add(holder, region);
   }
@@ -194,15 +195,14 @@ bool Assigner::is_lost(const Piece& piece) const {
   const auto has_any = [this](const auto& holders) {
     return std::ranges::any_of(holders, [this](HolderId holder) { return may_draw(holder); });
   };
-  const TimestepFacts& facts = *timestep_.facts;
-  std::array<IndexBox, kLevels> last_cells{};  // In depth order, a region's blocks come together.
+  const BlockTree& tree = timestep_.facts->tree;
+  std::array<std::optional<TreeBox>, kLevels> last_cubes;  // In depth order, a region's blocks come together.
   for (const RankedView::Entry& entry : ranked_view_.entries(piece)) {
     if (has_any(replicas(entry)) || has_any(timestep_.spares_of(ranked_view_.ranking()[entry.rank].id))) return false;
     for (Level region = 1; region < kLevels; ++region) {
-      IndexBox& cell = last_cells[region];
-      if (cell.contains(IndexBox::of(entry.at))) continue;
-      cell = facts.geometry.cell_around(entry.at, region_edge(facts.geometry.block, region));
-      if (has_any(region_holders(fleet_, timestep_, region, facts.geometry.block_id(cell.low)))) return false;
+      const TreeBox cube = tree.region_around(entry, region);
+      if (std::exchange(last_cubes[region], cube) == cube) continue;
+      if (has_any(region_holders(fleet_, timestep_, region, tree.id_of(cube)))) return false;
     }
   }
   return true;
@@ -241,7 +241,7 @@ Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, Level region
   const TimestepFacts& facts = *timestep_.facts;
   Bricks bricks;
   const auto add = [&](const Index3& block, Level level, int count) {
-    const BrickKey key = brick_around(facts.key, facts.geometry, block, region, level);
+    const BrickKey key = brick_around(facts.key, facts.tree.uniform_geometry(), block, region, level);
     const double bytes = brick_bytes(facts.geometry, key);
     const auto tag = bytes >= kLargeBrickBytes ? std::optional(tag_of(key)) : std::nullopt;
     bricks.needs.emplace_back(tag, read_class(region, level), count, count * bytes);
@@ -359,11 +359,11 @@ Task Assigner::task_for(const PieceEstimate& estimate, std::shared_ptr<const std
             .thrifty = fleet_.link.bytes_per_s() < kThriftyBytesPerSecond,
             .bytes = static_cast<float>(share.part * bytes(estimate))};
   const TimestepFacts& facts = *timestep_.facts;
-  for (int64_t n = 0; !task.region && n < task.blocks.count(); ++n) {
-    if ((*task.levels)[n] == kMissing) continue;
-    const BlockId block = facts.geometry.block_id(task.blocks.at(n));
-    task.fingerprints.push_back(facts.fingerprints[block]);
-    if (timestep_.colours) task.colour_fingerprints.push_back(timestep_.colours->facts->fingerprints[block]);
+  if (!task.region) {
+    for_each_drawn_block(facts.tree, task, [&](size_t /*offset*/, BlockId block, Level /*level*/) {
+      task.fingerprints.push_back(facts.fingerprints[block]);
+      if (timestep_.colours) task.colour_fingerprints.push_back(timestep_.colours->facts->fingerprints[block]);
+    });
   }
   for (const HolderId lender : share.lenders) task.lenders.push_back({lender});
   return task;

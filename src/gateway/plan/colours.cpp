@@ -1,5 +1,7 @@
 #include "gateway/plan/colours.h"
 
+#include "common/protocol/task_blocks.h"
+
 namespace dlvr {
 namespace {
 
@@ -37,9 +39,10 @@ void ColourSources::add_lenders(const FleetModel& fleet, const ReadyTimestep& co
                                 Task& task) const {
   const ReadyTimestep::Homes homes = homes_of(colours);
   std::vector<HolderId> lenders;
-  for (int64_t n = 0; n < task.blocks.count(); ++n) {
-    if ((*task.levels)[n] == kMissing) continue;
-    const BlockId block = colours.facts->geometry.block_id(task.blocks.at(n));
+  std::vector<BlockId> blocks;
+  for_each_drawn_block(colours.facts->tree, task,
+                       [&](size_t /*offset*/, BlockId id, Level /*level*/) { blocks.push_back(id); });
+  for (const BlockId block : blocks) {
     const Holders sources = of(fleet, colours, (*homes)[block], block);
     if (sources.empty()) return;
     if (!doubts_own && std::ranges::count(sources, holder) > 0) continue;

@@ -1,10 +1,10 @@
 #include "gateway/plan/ranked_view.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "common/base/hash.h"
 #include "common/view/stripe.h"
+#include "common/volume/depth_order.h"
 
 namespace dlvr {
 namespace {
@@ -14,20 +14,18 @@ constexpr uint64_t kMarks = 256;
 // A sketch's rays may add this share to its mean squared error, and this much besides.
 constexpr double kSketchLossShare = 0.15, kSketchLoss = 10;
 
-// One axis's share of each block's path down the octree, with a 0 wherever it takes the half that rays meet first.
-std::vector<uint64_t> depth_keys(const Geometry& geometry, const Camera& camera, int axis) {
-  const double eye = camera.lens == Lens::perspective
-                         ? (camera.position[axis] - geometry.origin[axis]) / (geometry.spacing[axis] * geometry.block)
-                         : (camera.target[axis] < camera.position[axis] ? INFINITY : -INFINITY);
-  std::vector<uint64_t> keys(geometry.grid().size(axis));
-  for (uint32_t at = 0; at < keys.size(); ++at) {
-    for (uint32_t bit = 0; size_t{1} << bit < keys.size(); ++bit) {
-      const uint32_t plane = (at >> bit | 1) << bit;
-      const bool is_far = (at >= plane) != (eye >= plane);
-      keys[at] |= uint64_t{is_far} << (3 * bit + axis);
+template <class BoxOf>
+IndexBox box_around(std::span<const RankedView::Entry> entries, BoxOf box_of) {
+  IndexBox box = box_of(entries.front());
+  for (const RankedView::Entry& entry : entries) {
+    const IndexBox own = box_of(entry);
+#pragma GCC unroll 3
+    for (int axis = 0; axis < 3; ++axis) {
+      box.low[axis] = std::min(box.low[axis], own.low[axis]);
+      box.high[axis] = std::max(box.high[axis], own.high[axis]);
     }
   }
-  return keys;
+  return box;
 }
 
 Style style_of(const TimestepFacts& facts, const View& view) {
@@ -39,26 +37,28 @@ Style style_of(const TimestepFacts& facts, const View& view) {
 }  // namespace
 
 RankedView::RankedView(const TimestepFacts& facts, const View& view, const std::stop_token& stop)
-    : RankedView(facts.geometry, view.camera, facts.ranker.rank(view, stop), style_of(facts, view),
+    : RankedView(facts.tree, view.camera, facts.ranker.rank(view, stop), style_of(facts, view),
                  std::span(view.transfer.points).size_bytes(), view.pixels()) {}
 
-RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style, size_t style_bytes,
+RankedView::RankedView(const BlockTree& tree, const Camera& camera, Ranking ranking, Style style, size_t style_bytes,
                        Size pixels)
-    : ranking_(std::move(ranking)), style_(style), style_bytes_(style_bytes), pixels_(pixels), model_(geometry) {
+    : tree_(tree),
+      ranking_(std::move(ranking)),
+      style_(style),
+      style_bytes_(style_bytes),
+      pixels_(pixels),
+      model_(tree.geometry()) {
   for (RayGrid grid = 0; grid <= dlvr::sparsest_grid(pixels); ++grid)
     fewer_rays_.push_back(fewer_rays_of(pixels, grid));
-  const std::array keys{depth_keys(geometry, camera, 0), depth_keys(geometry, camera, 1),
-                        depth_keys(geometry, camera, 2)};
-  const IndexBox grid = geometry.grid();
-  entries_.reserve(ranking_.size());
-  for (Rank rank = 0; rank < ranking_.size(); ++rank) {
-    const Index3 at = grid.at(ranking_[rank].id);
-    entries_.push_back({keys[0][at[0]] | keys[1][at[1]] | keys[2][at[2]], rank, at});
-  }
-  std::ranges::sort(entries_, {}, &Entry::depth_key);
-  if (!entries_.empty()) whole_ = piece_of(0, entries_.size(), std::bit_ceil<uint32_t>(std::ranges::max(grid.high)));
+  std::vector<TreeBox> boxes;
+  boxes.reserve(ranking_.size());
+  for (const RankedBlock& block : ranking_) boxes.push_back(tree.leaf(block.id));
+  entries_.reserve(boxes.size());
+  for (const Rank rank : front_to_back(tree.geometry(), camera, boxes)) entries_.push_back({boxes[rank], rank});
+  are_all_roots_ = std::ranges::all_of(boxes, [](const TreeBox& box) { return box.depth == 0; });
+  if (!entries_.empty()) whole_ = piece_of(0, entries_.size());
   add_marks();
-  add_layers(geometry.block);
+  add_layers();
   const RayGrid sketch = sketch_grid();
   sketch_costs_.reserve(entries_.size());
   for (const Entry& entry : entries_) sketch_costs_.push_back(cost(entry.rank, kCoarsest, sketch));
@@ -107,25 +107,27 @@ void RankedView::add_marks() {
   }
 }
 
-void RankedView::add_layers(int block) {
+void RankedView::add_layers() {
+  const int block = tree_.geometry().block;
   struct Cell {
-    uint64_t key = 0;
+    TreeBox cube;
     Rank first = ~Rank{0};
     size_t blocks = 0;
     double sum = 0, largest = 0;
     Layers parts;
   };
   std::vector<Cell> cells;
+  cells.reserve(entries_.size());
   for (const Entry& entry : entries_) {
     const double pixels = ranking_[entry.rank].pixels;
-    cells.push_back({entry.depth_key, entry.rank, 1, pixels, pixels});
+    cells.push_back({entry, entry.rank, 1, pixels, pixels});
   }
   for (Level level = 0; level < kLevels; ++level) {
-    const unsigned edge = level ? region_edge(block, level) : region_edge(block, 1) / 2;
-    const int shift = 3 * std::countr_zero(edge);
+    const int edge = level ? region_edge(block, level) : region_edge(block, 1) / 2;
     std::vector<Cell> joined;
     for (const Cell& part : cells) {
-      if (joined.empty() || joined.back().key >> shift != part.key >> shift) joined.push_back({part.key});
+      const TreeBox cube = part.cube.group(edge);
+      if (joined.empty() || joined.back().cube != cube) joined.push_back({cube});
       Cell& cell = joined.back();
       cell.first = std::min(cell.first, part.first);
       cell.blocks += part.blocks;
@@ -147,24 +149,24 @@ void RankedView::add_layers(int block) {
   }
 }
 
-Piece RankedView::piece_of(uint32_t begin, uint32_t end, int edge) const {
-  Piece piece{begin, end, edge, IndexBox::of(entries_[begin].at)};
-  for (const Entry& entry : entries(piece)) {
-    for (int axis = 0; axis < 3; ++axis) {
-      piece.box.low[axis] = std::min(piece.box.low[axis], entry.at[axis]);
-      piece.box.high[axis] = std::max(piece.box.high[axis], entry.at[axis] + 1);
-    }
-  }
-  return piece;
+Piece RankedView::piece_of(uint32_t begin, uint32_t end) const {
+  const auto all = entries({begin, end});
+  if (are_all_roots_)
+    return {begin, end, 0, box_around(all, [](const Entry& entry) { return IndexBox::of(entry.at); })};
+  const int tier = std::ranges::max(all, {}, &Entry::tier).tier;
+  const IndexBox box = box_around(all, [&](const Entry& entry) { return entry.places_at(tier); });
+  return {begin, end, tier, overlap(box, tree_.geometry(tier).grid())};
 }
 
 std::vector<Piece> RankedView::split(const Piece& piece) const {
-  const int bit = (std::bit_width(entries_[piece.begin].depth_key ^ entries_[piece.end - 1].depth_key) - 1) / 3;
+  const int depth = entries_[piece.begin].joined_with(entries_[piece.end - 1]).depth + 1;
   std::vector<Piece> parts;
   parts.reserve(8);
-  for (uint32_t begin = piece.begin, end = begin; begin < piece.end; begin = end) {
-    while (end < piece.end && (entries_[end].depth_key ^ entries_[begin].depth_key) >> (3 * bit) == 0) ++end;
-    parts.push_back(piece_of(begin, end, 1 << bit));
+  for (uint32_t begin = piece.begin; begin < piece.end; begin = parts.back().end) {
+    const TreeBox octant = entries_[begin].ancestor(depth);
+    const auto end = std::partition_point(entries_.begin() + begin, entries_.begin() + piece.end,
+                                          [&](const Entry& entry) { return octant.contains(entry); });
+    parts.push_back(piece_of(begin, end - entries_.begin()));
   }
   return parts;
 }

@@ -14,11 +14,11 @@ namespace dlvr {
 // A block's place in the ranking.
 using Rank = uint32_t;
 
-// The visible blocks of one aligned cube of the grid. Every ray meets any two disjoint pieces in the order of `begin`.
+// The visible blocks of one cube of the octree. Every ray meets any two disjoint pieces in the order of `begin`.
 struct Piece {
   uint32_t begin = 0, end = 0;  // In depth order.
-  int edge = 1;                 // Of the cube, in blocks.
-  IndexBox box;                 // Tight around its visible blocks.
+  int tier = 0;                 // The finest among its blocks.
+  IndexBox box;                 // Tight around its visible blocks, in blocks of that tier.
 
   uint32_t size() const { return end - begin; }
 };
@@ -30,10 +30,8 @@ inline double pixels_of_piece(double sum, double largest, size_t blocks) {
 
 class RankedView {
  public:
-  struct Entry {
-    uint64_t depth_key = 0;
+  struct Entry : TreeBox {
     Rank rank = 0;
-    Index3 at{};
   };
 
   // Of one block, at one level and grid.
@@ -62,7 +60,7 @@ class RankedView {
     std::array<Layers, kLevels> added{};
   };
 
-  RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style = 0, size_t style_bytes = 0,
+  RankedView(const BlockTree& tree, const Camera& camera, Ranking ranking, Style style = 0, size_t style_bytes = 0,
              Size pixels = {});
   // Ranks the view, as Ranker::rank does.
   RankedView(const TimestepFacts& facts, const View& view, const std::stop_token& stop = {});
@@ -96,10 +94,11 @@ class RankedView {
   std::vector<Piece> split(const Piece& piece) const;
 
  private:
-  Piece piece_of(uint32_t begin, uint32_t end, int edge) const;
+  Piece piece_of(uint32_t begin, uint32_t end) const;
   void add_marks();
-  void add_layers(int block);
+  void add_layers();
 
+  BlockTree tree_;
   Ranking ranking_;
   Style style_;
   size_t style_bytes_;
@@ -107,6 +106,7 @@ class RankedView {
   FewerRaysModel model_;
   std::vector<std::optional<Size>> fewer_rays_;
   std::vector<Entry> entries_;
+  bool are_all_roots_ = true;  // Whether each entry is a whole block of tier 0.
   std::vector<Cost> sketch_costs_;
   std::vector<Mark> marks_;
   Piece whole_;

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "common/volume/test_trees.h"
 #include "gateway/plan/test_fleet.h"
 
 namespace dlvr {
@@ -79,13 +80,23 @@ TEST_P(RankedViewRays, MeetBlocksInDepthOrderFromABlocksCornerAlongAnAxis) {
 
 INSTANTIATE_TEST_SUITE_P(Lenses, RankedViewRays, testing::Values(Lens::perspective, Lens::orthographic));
 
-void expect_splits_down_to_blocks(const RankedView& ranked_view, const Piece& piece) {
-  const IndexBox cube = kAwkward.cell_around(piece.box.low, piece.edge);
-  EXPECT_TRUE(cube.contains(piece.box));
-  const auto is_inside = [&](const RankedView::Entry& entry) { return piece.box.contains(IndexBox::of(entry.at)); };
-  const auto is_in_cube = [&](const RankedView::Entry& entry) { return cube.contains(IndexBox::of(entry.at)); };
-  EXPECT_TRUE(std::ranges::all_of(ranked_view.entries(piece), is_inside));
+void expect_splits_down_to_blocks(const BlockTree& tree, const RankedView& ranked_view, const Piece& piece) {
+  const auto entries = ranked_view.entries(piece);
+  const TreeBox cube = entries.front().joined_with(entries.back());
+  const auto is_in_cube = [&](const RankedView::Entry& entry) { return cube.contains(entry); };
+  EXPECT_TRUE(std::ranges::all_of(entries, is_in_cube));
   EXPECT_EQ(std::ranges::count_if(ranked_view.entries(ranked_view.whole()), is_in_cube), piece.size());
+  Box tight = tree.bounds_of(entries.front());
+  for (const RankedView::Entry& entry : entries) {
+    const Box own = tree.bounds_of(entry);
+    for (int axis = 0; axis < 3; ++axis) {
+      tight.min[axis] = std::min(tight.min[axis], own.min[axis]);
+      tight.max[axis] = std::max(tight.max[axis], own.max[axis]);
+    }
+  }
+  EXPECT_EQ(piece.tier, std::ranges::max(entries, {}, &RankedView::Entry::tier).tier);
+  EXPECT_TRUE(tree.geometry(piece.tier).grid().contains(piece.box));
+  EXPECT_EQ(tree.geometry(piece.tier).bounds_of(piece.box), tight);
   if (piece.size() == 1) return;
 
   const std::vector<Piece> parts = ranked_view.split(piece);
@@ -93,7 +104,7 @@ void expect_splits_down_to_blocks(const RankedView& ranked_view, const Piece& pi
   uint32_t next = piece.begin;
   for (const Piece& part : parts) {
     ASSERT_EQ(std::exchange(next, part.end), part.begin);
-    expect_splits_down_to_blocks(ranked_view, part);
+    expect_splits_down_to_blocks(tree, ranked_view, part);
   }
   EXPECT_EQ(next, piece.end);
 }
@@ -107,7 +118,20 @@ TEST(RankedView, SplitsIntoAlignedCubesThatHoldEachBlockOnce) {
       ranks.insert(entry.rank);
     }
     EXPECT_EQ(ranks.size(), visible);
-    expect_splits_down_to_blocks(ranked_view, ranked_view.whole());
+    expect_splits_down_to_blocks(kAwkward, ranked_view, ranked_view.whole());
+  }
+}
+
+TEST(RankedView, SplitsLeavesOfManyTiersLikewise) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    const PlainTree plain = random_tree(seed);
+    const BlockTree tree = BlockTree::parse(plain.geometry, plain.split);
+    Ranking ranking;
+    for (BlockId id = 0; id < tree.leaf_count(); id += 1 + id % 3 / 2) ranking.push_back({.id = id});
+    const RankedView ranked_view(tree, kTestCamera, ranking);
+    ASSERT_EQ(ranked_view.whole().size(), ranking.size());
+    expect_splits_down_to_blocks(tree, ranked_view, ranked_view.whole());
   }
 }
 

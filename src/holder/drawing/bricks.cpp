@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/huge_pages.h"
+#include "common/volume/block_tree.h"
 #include "holder/drawing/tile_source.h"
 
 namespace dlvr {
@@ -47,8 +48,8 @@ ItemKey item_of(const BrickKey& key) {
   return BlockKey{key.of, key.corner, key.fingerprint};
 }
 
-IndexBox blocks_of(const Geometry& geometry, const BrickKey& key) {
-  return geometry.cell_around(geometry.block_at(key.corner), key.region ? region_edge(geometry.block, key.region) : 1);
+IndexBox blocks_of(const BlockTree& tree, const BrickKey& key) {
+  return tree.blocks_of(tree.region_around(tree.leaf(key.corner), key.region));
 }
 
 // A task's geometry may not be the one that the copy was cut from.

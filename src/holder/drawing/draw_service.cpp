@@ -13,6 +13,7 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/receipts.h"
 #include "common/protocol/region_wire.h"
+#include "common/protocol/task_blocks.h"
 
 namespace dlvr {
 namespace {
@@ -34,11 +35,8 @@ Requester requester_of(const ConnectionPtr& connection) { return reinterpret_cas
 void log_tasks(const std::string& gateway, const Order& order, const HolderLoad& load) {
   for (const Task& task : order.tasks) {
     std::string blocks;
-    for (int64_t n = 0; n < task.blocks.count(); ++n) {
-      const int level = (*task.levels)[n];
-      if (level != kMissing)
-        blocks += fmt::format(" {}@{}", order.subject->geometry.block_id(task.blocks.at(n)), level);
-    }
+    for_each_drawn_block(order.subject->geometry, task,
+                         [&](size_t /*offset*/, BlockId id, int level) { blocks += fmt::format(" {}@{}", id, level); });
     spdlog::debug("asked {} frame {} task {} of {:.0f} ms within {} ms timestep {}:{}", gateway, order.frame, task.id,
                   1000 * task.effort / std::max({load.speed, load.usual_speed, 1.0}),
                   task.time_left / std::chrono::milliseconds(1), order.subject->timestep.timestep, blocks);

@@ -7,7 +7,7 @@
 #include <optional>
 #include <utility>
 
-#include "common/protocol/work.h"
+#include "common/protocol/task_blocks.h"
 #include "common/tiles/tile_chooser.h"
 
 namespace dlvr {
@@ -65,20 +65,18 @@ struct Job {
 template <class Visit>
 void for_each_brick_of(const TimestepKey& timestep, Fingerprint content, const std::vector<Fingerprint>& fingerprints,
                        const Subject& subject, const Task& task, Visit visit) {
-  const std::vector<Level>& levels = *task.levels;
   BrickKey key = brick_around(timestep, subject.geometry, task.blocks.low, task.region, 0);
   key.fingerprint = content;
   std::array<bool, kLevels> seen{};
   auto fingerprint = fingerprints.begin();
-  for (size_t n = 0; n < levels.size(); ++n) {
-    if (levels[n] == kMissing) continue;
-    key.level = levels[n];
+  for_each_drawn_block(subject.geometry, task, [&](size_t n, BlockId id, Level level) {
+    key.level = level;
     if (!task.region) {
-      key.corner = subject.geometry.block_id(task.blocks.at(n));
+      key.corner = id;
       key.fingerprint = *fingerprint++;
     }
     visit(n, key, !task.region || !std::exchange(seen[key.level], true));
-  }
+  });
 }
 
 // Calls visit(offset in the box, key, whether the key is new) for each block that is drawn. Any colours follow, as if

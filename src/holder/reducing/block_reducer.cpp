@@ -3,6 +3,7 @@
 #include <cfloat>
 
 #include "common/protocol/convert.h"
+#include "common/volume/tree_box.h"
 #include "holder/reducing/evaluator.h"
 
 namespace dlvr {
@@ -17,14 +18,6 @@ int bins_of(const PlaceBins& axis) { return axis.bins(); }
 int bins_of(const ValueBins& axis) { return axis.bins; }
 int bins_of(const std::variant<PlaceBins, ValueBins>& axis) {
   return std::visit([](const auto& any) { return bins_of(any); }, axis);
-}
-
-IndexBox overlap(IndexBox box, const IndexBox& other) {
-  for (int axis = 0; axis < 3; ++axis) {
-    box.low[axis] = std::max(box.low[axis], other.low[axis]);
-    box.high[axis] = std::max(box.low[axis], std::min(box.high[axis], other.high[axis]));
-  }
-  return box;
 }
 
 void leave_out_around(const IndexBox& part, const IndexBox& tile, float* values) {

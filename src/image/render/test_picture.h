@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "common/volume/block_tree.h"
+#include "common/volume/depth_order.h"
 #include "image/render/caster.h"
 #include "image/render/march.h"
 #include "tools/verify/ray_grid.h"
@@ -27,25 +29,15 @@ inline Scene make_scene(const VoxelSource& volume, const IndexBox& blocks, const
   return scene;
 }
 
-// The aligned cubes of `edge` blocks, front to back.
+// The aligned cubes of `edge` blocks, front to back. `edge` is a power of two.
 inline std::vector<IndexBox> scenes_in_order(const Geometry& geometry, const Camera& camera, int edge) {
-  std::vector<IndexBox> scenes;
-  for (BlockId id = 0; id < geometry.block_count(); ++id) {
-    const IndexBox cube = geometry.cell_around(geometry.block_at(id), edge);
-    if (cube.low == geometry.block_at(id)) scenes.push_back(cube);
-  }
-  std::ranges::sort(scenes, {}, [&](const IndexBox& cube) {
-    double distance = 0;
-    for (int axis = 0; axis < 3; ++axis) {
-      const double eye =
-          (camera.position[axis] - geometry.origin[axis]) / (geometry.spacing[axis] * geometry.block * edge);
-      const int index = cube.low[axis] / edge;
-      distance += camera.lens == Lens::perspective              ? std::abs(index - std::floor(eye))
-                  : camera.target[axis] < camera.position[axis] ? -index
-                                                                : index;
-    }
-    return distance;
+  const BlockTree tree(geometry);
+  std::vector<TreeBox> cubes;
+  tree.for_each_leaf([&](BlockId id, const TreeBox& leaf) {
+    if (tree.id_of(leaf.group(edge)) == id) cubes.push_back(leaf.group(edge));
   });
+  std::vector<IndexBox> scenes;
+  for (const uint32_t n : front_to_back(geometry, camera, cubes)) scenes.push_back(tree.blocks_of(cubes[n]));
   return scenes;
 }
 

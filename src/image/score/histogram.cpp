@@ -171,13 +171,13 @@ double interpolate(const std::vector<double>& xs, const std::vector<double>& ys,
 
 }  // namespace
 
-ValueHistogram::ValueHistogram(const Geometry& geometry, std::span<const Summary> summaries)
+ValueHistogram::ValueHistogram(const BlockTree& tree, std::span<const Summary> summaries)
     : edges_(choose_edges(summaries)), shares_(edges_.size()) {
-  DLVR_CHECK(summaries.size() == geometry.block_count());
+  DLVR_CHECK(summaries.size() == tree.leaf_count());
   std::vector<Band> bands, vague;
   for (BlockId block = 0; block < summaries.size(); ++block) {
     const Summary& summary = summaries[block];
-    const int64_t voxels = geometry.voxels_of(IndexBox::of(geometry.block_at(block))).count();
+    const int64_t voxels = tree.voxels_of(tree.leaf(block)).count();
     const int64_t finite = summary.has_data() ? std::max<int64_t>(voxels - summary.no_data, 0) : 0;
     finite_voxels_ += finite;
     no_data_voxels_ += voxels - finite;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/view/view.h"
+#include "common/volume/block_tree.h"
 #include "image/score/summary.h"
 
 namespace dlvr {
@@ -13,7 +14,7 @@ namespace dlvr {
 class ValueHistogram {
  public:
   // `summaries` has one for each block. Takes about 10 ms for 32,768 blocks, so keep the result.
-  ValueHistogram(const Geometry& geometry, std::span<const Summary> summaries);
+  ValueHistogram(const BlockTree& tree, std::span<const Summary> summaries);
   // Of the voxels of both.
   ValueHistogram(const ValueHistogram& one, const ValueHistogram& other);
 

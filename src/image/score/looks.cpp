@@ -49,9 +49,9 @@ Patchiness find_patchiness(const Summary& summary, const BandOptics& optics) {
 
 }  // namespace
 
-Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const View& view,
-             const std::stop_token& stop)
+Looks::Looks(const BlockTree& tree, std::span<const Summary> summaries, const View& view, const std::stop_token& stop)
     : sensitivities(view.transfer), transfer_(view.transfer), surfaces_(view.surfaces) {
+  const Geometry& geometry = tree.geometry();
   const Palette palette(transfer_, block_length(geometry));
   int32_t count = 0;
   index_of_block.reserve(summaries.size());
@@ -72,7 +72,7 @@ Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const
     }
   }
   patchy.shrink_to_fit();
-  meet_neighbours(geometry.grid());
+  meet_neighbours(tree);
 }
 
 size_t Looks::bytes() const {
@@ -102,24 +102,17 @@ void Looks::add(const Summary& summary, const Palette& palette, const ErrorModel
   }
 }
 
-void Looks::meet_neighbours(const IndexBox& grid) {
-  const auto meet = [&](int32_t one, int32_t other) {
-    if (other == kClear) return;
-    shown[one].errors.of_neighbours += shown[other].errors.light[1];
-    shown[other].errors.of_neighbours += shown[one].errors.light[1];
-  };
-  const ptrdiff_t row = grid.size(0), plane = row * grid.size(1);
-  auto index = index_of_block.begin();
-  for (int z = 0; z < grid.size(2); ++z) {
-    for (int y = 0; y < grid.size(1); ++y) {
-      for (int x = 0; x < grid.size(0); ++x, ++index) {
-        if (*index == kClear) continue;
-        if (x > 0) meet(*index, index[-1]);
-        if (y > 0) meet(*index, index[-row]);
-        if (z > 0) meet(*index, index[-plane]);
-      }
-    }
-  }
+void Looks::meet_neighbours(const BlockTree& tree) {
+  tree.for_each_leaf([&](BlockId id, const TreeBox& leaf) {
+    const int32_t one = index_of_block[id];
+    if (one == kClear) return;
+    tree.for_each_neighbour_below(leaf, [&](BlockId below) {
+      const int32_t other = index_of_block[below];
+      if (other == kClear) return;
+      shown[one].errors.of_neighbours += shown[other].errors.light[1];
+      shown[other].errors.of_neighbours += shown[one].errors.light[1];
+    });
+  });
 }
 
 }  // namespace dlvr

@@ -4,6 +4,7 @@
 #include <span>
 #include <stop_token>
 
+#include "common/volume/block_tree.h"
 #include "image/rounding/sensitivity.h"
 #include "image/score/errors.h"
 #include "image/score/workload.h"
@@ -36,7 +37,7 @@ struct Look {
 
 // The looks of the blocks that can add anything at level 0.
 struct Looks {
-  Looks(const Geometry& geometry, std::span<const Summary> summaries, const View& view, const std::stop_token& stop);
+  Looks(const BlockTree& tree, std::span<const Summary> summaries, const View& view, const std::stop_token& stop);
 
   bool are_of(const View& view) const { return transfer_ == view.transfer && surfaces_ == view.surfaces; }
 
@@ -53,7 +54,7 @@ struct Looks {
 
  private:
   void add(const Summary& summary, const Palette& palette, const ErrorModel& model);
-  void meet_neighbours(const IndexBox& grid);
+  void meet_neighbours(const BlockTree& tree);
 
   Transfer transfer_;
   std::optional<Surfaces> surfaces_;

@@ -49,25 +49,19 @@ float bounded(float value, float least = 0) { return value > least ? std::min(va
 
 struct Listed {
   BlockId id;
-  Index3 at;
+  TreeBox box;
   int32_t look;
   Footprint footprint;
 };
 
-std::vector<Listed> list_blocks(const IndexBox& grid, const Projection& projection, const Looks& looks) {
+std::vector<Listed> list_blocks(const BlockTree& tree, const Projection& projection, const Looks& looks) {
   std::vector<Listed> listed;
   listed.reserve(looks.shown.size());
-  const IndexBox& box = projection.blocks();
-  for (Index3 at = box.low; at[2] < box.high[2]; ++at[2]) {
-    for (at[1] = box.low[1]; at[1] < box.high[1]; ++at[1]) {
-      for (at[0] = box.low[0]; at[0] < box.high[0]; ++at[0]) {
-        const BlockId id = grid.offset(at);
-        const int32_t look = looks.index_of_block[id];
-        if (look == Looks::kClear) continue;
-        if (const auto footprint = projection.footprint(at)) listed.push_back({id, at, look, *footprint});
-      }
-    }
-  }
+  tree.for_each_leaf_in(0, projection.blocks(), [&](BlockId id, const TreeBox& leaf) {
+    const int32_t look = looks.index_of_block[id];
+    if (look == Looks::kClear) return;
+    if (const auto footprint = projection.footprint(leaf.at)) listed.push_back({id, leaf, look, *footprint});
+  });
   return listed;
 }
 
@@ -105,7 +99,7 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
 
   const Fullness fullness = setting.structure == 1 ? look.fullness : look.fullness.times(setting.structure);
   const Float4 exact_share =
-      layout.has_surfaces ? Float4{} : exact.of(listed.at, summary, look.sensitivity, footprint.rays);
+      layout.has_surfaces ? Float4{} : exact.of(listed.box.at, summary, look.sensitivity, footprint.rays);
   RankedBlock block{.id = listed.id,
                     .effort = predict_effort(footprint, fullness, exact_share, layout),
                     .seen = bounded(predict_seen(footprint, fullness, layout.block_edge))};
@@ -134,14 +128,18 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
   return block;
 }
 
+// For each level, the last scene that was held against the cut, and whether that touches it.
+using CutScenes = std::array<std::pair<std::optional<TreeBox>, bool>, kLevels>;
+
 // A holder cuts every ray of a scene that the cut touches.
-void add_effort_of_cut(const Geometry& geometry, const Cut& cut, const Listed& listed, const SceneLayout& layout,
-                       float blocks_deep, RankedBlock& block) {
+void add_effort_of_cut(const BlockTree& tree, const Cut& cut, const Listed& listed, const SceneLayout& layout,
+                       float blocks_deep, CutScenes& last, RankedBlock& block) {
   const float outline = listed.footprint.rays > 0 ? listed.footprint.rays : listed.footprint.rect.area();
   float coarser = 1;
   for (Level level = kCoarsest; level >= 0; --level) {
-    const bool is_cut =
-        cut.touches(geometry.bounds_of(geometry.cell_around(listed.at, scene_edge(geometry.block, level))));
+    const TreeBox scene = listed.box.group(scene_edge(tree.geometry().block, level));
+    if (last[level].first != scene) last[level] = {scene, cut.touches(tree.bounds_of(scene))};
+    const bool is_cut = last[level].second;
     const float rays = is_cut ? outline * std::max<float>(layout.aims_per_block[level], 1 / blocks_deep) : 0;
     coarser = block.effort[level] = bounded(block.effort[level] + float{kEffortPerCutRay} * rays, coarser);
   }
@@ -171,7 +169,7 @@ Ranking sorted_by_score(const Ranking& blocks) {
 struct Ranker::State {
   std::shared_ptr<const Looks> looks_under(const View& view, const std::stop_token& stop);
 
-  const Geometry geometry;
+  const BlockTree tree;
   const std::span<const Summary> summaries;
   std::mutex mutex;
   std::list<std::shared_ptr<const Looks>> recent;  // The newest first.
@@ -187,7 +185,7 @@ std::shared_ptr<const Looks> Ranker::State::looks_under(const View& view, const 
       return *found;
     }
   }
-  auto looks = std::make_shared<const Looks>(geometry, summaries, view, stop);
+  auto looks = std::make_shared<const Looks>(tree, summaries, view, stop);
 
   const std::scoped_lock lock(mutex);
   recent.push_front(looks);
@@ -201,8 +199,8 @@ std::shared_ptr<const Looks> Ranker::State::looks_under(const View& view, const 
   return looks;
 }
 
-Ranker::Ranker(const Geometry& geometry, std::span<const Summary> summaries) : state_(new State{geometry, summaries}) {
-  DLVR_CHECK(summaries.size() == geometry.block_count());
+Ranker::Ranker(const BlockTree& tree, std::span<const Summary> summaries) : state_(new State{tree, summaries}) {
+  DLVR_CHECK(summaries.size() == tree.leaf_count());
 }
 
 Ranker::~Ranker() = default;
@@ -211,16 +209,17 @@ size_t Ranker::kept_bytes() const { return state_->recent_bytes; }
 
 Ranking Ranker::rank(const View& asked, const std::stop_token& stop) const {
   throw_if_stopped(stop);
-  const NearZero near(state_->geometry, asked);
-  const Geometry& geometry = near.geometry();
+  const NearZero near(state_->tree.geometry(), asked);
+  const BlockTree tree = state_->tree.moved_to(near.geometry().origin);
+  const Geometry& geometry = tree.uniform_geometry();
   const View& view = near.view();
   const auto looks = state_->looks_under(view, stop);
   const Projection projection(geometry, view);
-  std::vector<Listed> listed = list_blocks(geometry.grid(), projection, *looks);
+  std::vector<Listed> listed = list_blocks(tree, projection, *looks);
   if (const PictureKind kind(geometry, view); !kind.shows_all()) {
     std::erase_if(listed, [&](const Listed& block) {
       const Summary& summary = state_->summaries[block.id];
-      return !kind.shows(geometry.bounds_of(IndexBox::of(block.at)), summary.min, summary.max);
+      return !kind.shows(tree.bounds_of(block.box), summary.min, summary.max);
     });
   }
   if (listed.empty()) return {};
@@ -238,14 +237,15 @@ Ranking Ranker::rank(const View& asked, const std::stop_token& stop) const {
   const float blocks_deep = std::cbrt(static_cast<float>(listed.size()));
   Ranking blocks;
   blocks.reserve(listed.size());
+  CutScenes cut_scenes;
   Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
   for (const Listed& block : listed) {
     throw_if_stopped(stop);
     if (const SurveySums& surveyed = survey.block_sums[block.look]; surveyed.seen_weight > 0)
       setting = setting_of(surveyed);
     blocks.push_back(assess(block, setting, *looks, survey, layout, exact, state_->summaries[block.id]));
-    if (!view.cut.empty()) add_effort_of_cut(geometry, view.cut, block, layout, blocks_deep, blocks.back());
-    blocks.back().is_on_edge = is_on_edge(block.at, projection.blocks());
+    if (!view.cut.empty()) add_effort_of_cut(tree, view.cut, block, layout, blocks_deep, cut_scenes, blocks.back());
+    blocks.back().is_on_edge = is_on_edge(block.box.at, projection.blocks());
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }
   return sorted_by_score(blocks);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/view/view.h"
+#include "common/volume/block_tree.h"
 #include "image/score/summary.h"
 
 namespace dlvr {
@@ -35,7 +36,7 @@ using Ranking = std::vector<RankedBlock>;
 class Ranker {
  public:
   // `summaries` has one for each block, and must outlive the ranker.
-  Ranker(const Geometry& geometry, std::span<const Summary> summaries);
+  Ranker(const BlockTree& tree, std::span<const Summary> summaries);
   ~Ranker();
 
   // Throws a Fault soon after a stop is requested.

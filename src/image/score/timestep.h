@@ -12,19 +12,21 @@ namespace dlvr {
 
 // What never changes about a wholly saved timestep. Vectors run by block id.
 struct TimestepFacts {
-  TimestepFacts(TimestepKey key, const Geometry& geometry, std::vector<Fingerprint> fingerprints,
+  TimestepFacts(TimestepKey key, const BlockTree& tree, std::vector<Fingerprint> fingerprints,
                 std::vector<Summary> summaries)
       : key(key),
-        geometry(geometry),
+        tree(tree),
+        geometry(tree.geometry()),
         fingerprints(std::move(fingerprints)),
         content(content_of(this->fingerprints)),
         summaries(std::move(summaries)),
-        ranker(geometry, this->summaries) {}
+        ranker(tree, this->summaries) {}
 
   RegionKey region(Level finest, BlockId corner) const { return {key, finest, corner, content}; }
 
   const TimestepKey key;
-  const Geometry geometry;
+  const BlockTree tree;
+  const Geometry geometry;  // Of tier 0. For ids and for where a block lies, ask the tree.
   const std::vector<Fingerprint> fingerprints;
   const Fingerprint content;
   const std::vector<Summary> summaries;

@@ -11,6 +11,8 @@
 #include "common/base/fault.h"
 #include "common/protocol/dataset_json.h"
 #include "common/protocol/frame_json.h"
+#include "common/volume/block_tree.h"
+#include "common/volume/level_box.h"
 #include "tools/client/client.h"
 
 namespace dlvr {
@@ -23,22 +25,18 @@ class ClusterSource final : public VolumeSource {
  public:
   ClusterSource(Access access, const Dataset& dataset, uint32_t timestep, double memory_bytes)
       : access_(std::move(access)),
-        geometry_(dataset.geometry),
+        tree_(dataset.geometry),
         path_(fmt::format("/v1/datasets/{}/timesteps/{}/blocks/", dataset.name, timestep)),
-        most_blocks_(1 + static_cast<size_t>(memory_bytes / sizeof(float) / std::pow(geometry_.block, 3))) {}
+        most_blocks_(1 + static_cast<size_t>(memory_bytes / sizeof(float) / std::pow(dataset.geometry.block, 3))) {}
 
-  Index3 shape() const override { return geometry_.shape; }
+  Index3 shape() const override { return tree_.geometry().shape; }
 
   void read(const IndexBox& box, std::span<float> values) const override {
-    IndexBox blocks;
-    for (int axis = 0; axis < 3; ++axis) {
-      blocks.low[axis] = box.low[axis] / geometry_.block;
-      blocks.high[axis] = (box.high[axis] - 1) / geometry_.block + 1;
-    }
-    for (int64_t n = 0; n < blocks.count(); ++n) {
-      const std::shared_future<Voxels> block = find(geometry_.block_id(blocks.at(n)));
+    const IndexBox blocks = LevelBox{0, box}.blocks(tree_.uniform_geometry());
+    tree_.for_each_leaf_in(0, blocks, [&](BlockId id, const TreeBox& /*leaf*/) {
+      const std::shared_future<Voxels> block = find(id);
       copy_overlap(block.get().box, block.get().values, box, values);
-    }
+    });
   }
 
  private:
@@ -58,7 +56,7 @@ class ClusterSource final : public VolumeSource {
     std::unique_ptr<Client> client = borrow_client();
     const std::string bytes = body_or_throw(client->call({"GET", path_ + std::to_string(id)}, kBlockTimeout));
     give_back(std::move(client));
-    Voxels voxels{0, geometry_.voxels_of(IndexBox::of(geometry_.block_at(id)))};
+    Voxels voxels{0, tree_.voxels_of(tree_.leaf(id))};
     voxels.values.resize(voxels.box.count());
     if (bytes.size() != voxels.values.size() * sizeof(float)) {
       throw Fault(FaultKind::unavailable, "bad_block", fmt::format("block {} came back with the wrong size", id));
@@ -81,7 +79,7 @@ class ClusterSource final : public VolumeSource {
   }
 
   Access access_;
-  Geometry geometry_;
+  BlockTree tree_;
   std::string path_;
   size_t most_blocks_;
 
