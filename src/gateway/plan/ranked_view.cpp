@@ -114,10 +114,9 @@ void RankedView::add_layers() {
     Rank first = ~Rank{0};
     size_t blocks = 0;
     double sum = 0, largest = 0;
-    Layers parts;
+    Layers parts;  // The cells of the level before, which level 0 has none of.
   };
   std::vector<Cell> cells;
-  cells.reserve(entries_.size());
   for (const Entry& entry : entries_) {
     const double pixels = ranking_[entry.rank].pixels;
     cells.push_back({entry, entry.rank, 1, pixels, pixels});
@@ -134,7 +133,7 @@ void RankedView::add_layers() {
       cell.sum += part.sum;
       cell.largest = std::max(cell.largest, part.largest);
       cell.parts.pieces += 1;
-      cell.parts.pixels += pixels_of_piece(part.sum, part.largest, part.blocks);
+      if (level > 0) cell.parts.pixels += pixels_of_piece(part.sum, part.largest, part.blocks);
     }
     cells = std::move(joined);
     for (const Cell& cell : cells) {
