@@ -22,6 +22,8 @@ constexpr double kCourtesy = 0.3;
 constexpr double kEffortUnderWay = 300'000;
 // Gateways see the same reports, so each misjudges speeds by up to this, differently.
 constexpr double kJitter = 0.15;
+// Small sketches would all go to the fastest holder, and wait for each other there if the fleet then slowed down.
+constexpr double kScatterSeconds = 0.01;
 // On a slower link than this, bytes are dearer than the holders' time to save them.
 constexpr double kThriftyBytesPerSecond = 40e6;
 // So many show how a piece's work is spread over its stripes.
@@ -274,8 +276,9 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
     const double passed_s = is_urgent ? holder.processor.wait_s(Priority::normal, now) : 0;
     // A further task in an order costs far less than another order.
     const double joining_s = holder.last_booked == now ? 0 : grain_s;
+    const double chance = static_cast<double>(scramble(seed_ + candidate.holder) % 1024) / 1024;
     const double reluctance_s = to_seconds(holder.round_trip) / 2 + kCourtesy * passed_s + joining_s +
-                                (is_urgent ? kEffortUnderWay / holder.speed : 0) +
+                                (is_urgent ? kEffortUnderWay / holder.speed + kScatterSeconds * chance : 0) +
                                 (is_well(candidate.holder) ? 0 : kMaxLimitMs / 1e3);
     Offer& offer = offers.emplace_back(Offer{.by = candidate,
                                              .wait_s = holder.processor.wait_s(priority, now),
@@ -284,7 +287,7 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
                                              .link_wait_s = holder.link.wait_s(priority, now),
                                              .whole_link_s = whole_bytes * holder.link_s_per_byte,
                                              .reluctance_s = reluctance_s,
-                                             .bias = 1 + kJitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
+                                             .bias = 1 + kJitter * chance});
     offer.add_reading(bricks->all(), holder, priority, now);
     wholes_per_s += 1 / std::max(offer.whole_s, offer.whole_link_s);
   }
