@@ -28,6 +28,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [overload](overload.md) | What collapses under five times the load, or on a narrow link? |
 | | [narrow-links](narrow-links.md) | What is a byte worth, and how is a choked link noticed? |
 | | [stragglers](stragglers.md) | Who notices a slow holder, and what is sent again? |
+| | [unwanted-work](unwanted-work.md) | What ends the work for a view that nobody waits for? |
 | speed | [ray-caster](ray-caster.md) | How are rays cast? |
 | | [rounding](rounding.md) | When is single precision not enough? |
 | | [error-budget](error-budget.md) | How is the margin of one level shared? |
@@ -46,10 +47,13 @@ One page for each key design decision: the problem, the options with their numbe
 | | [gateway-cores](gateway-cores.md) | How many frames can one gateway carry? |
 | | [loop-steps](loop-steps.md) | What held up a gateway's loop at full size? |
 | | [idle-clusters](idle-clusters.md) | Why was an idle cluster slower at full detail than 0.2.0? |
+| | [where-the-time-goes](where-the-time-goes.md) | What does a frame wait for at full size, and how far is it from the limit? |
+| | [simulator-at-full-size](simulator-at-full-size.md) | How close does the simulator come to real machines? |
 | loaned machines | [part-time-holders](part-time-holders.md) | What happens when a third of the holders leave every night? |
 | | [dialling-out](dialling-out.md) | Who dials whom, and how do two holders behind firewalls meet? |
 | | [owners](owners.md) | How does a holder give way to its machine's owner? |
 | | [copying](copying.md) | How do repair, drains and filling keep the links busy, and yield? |
+| | [portable-build](portable-build.md) | How does one file run on any Linux? |
 | storage | [store](store.md) | How does a holder keep its blocks? |
 | | [placement](placement.md) | Which holders get which blocks? |
 | | [regions](regions.md) | Which get the coarse copies, and who builds them? |
@@ -59,6 +63,11 @@ One page for each key design decision: the problem, the options with their numbe
 | | [recovery](recovery.md) | How is a lost catalog rebuilt? |
 | | [recovering](recovering.md) | What is enough to trust a catalog after a cold start? |
 | | [generations](generations.md) | What proves, after a loss, what was saved and what was deleted? |
+| | [sealing](sealing.md) | How does a recovery do without weighing evidence? |
+| | [hidden-deletions](hidden-deletions.md) | What may a recovered deletion do? |
+| | [two-witnesses](two-witnesses.md) | What is one holder's word worth? |
+| | [exact-margins](exact-margins.md) | How exactly must margins agree? |
+| | [copying-datasets](copying-datasets.md) | How is a sealed dataset copied? |
 | | [unknown-is-not-no](unknown-is-not-no.md) | What may a gateway say without the catalog? |
 | | [waits](waits.md) | What ends each wait? |
 | | [hostile-parts](hostile-parts.md) | What can a hostile holder, hypervisor or page still do? |
@@ -86,6 +95,12 @@ One page for each key design decision: the problem, the options with their numbe
 | | [units-and-joining](units-and-joining.md) | What is the one rule for units, for pieces, and for unfinished files? |
 | | [refusing-what-is-ambiguous](refusing-what-is-ambiguous.md) | Which axes, coordinates and unwritten parts are not guessed? |
 | | [yt-cells](yt-cells.md) | Why does `from_yt` take no covering grid? |
+| | [structure-not-values](structure-not-values.md) | What tells a loader that a file is unfinished? |
+| | [yt-defaults](yt-defaults.md) | What does `from_yt` do when it is told nothing? |
+| | [small-spherical-cells](small-spherical-cells.md) | How does a star keep its core? |
+| | [periodic-axes](periodic-axes.md) | How do spheres reach across a periodic face? |
+| | [faint-bins](faint-bins.md) | What becomes of bins below float32's range? |
+| | [viewer-results-and-digits](viewer-results-and-digits.md) | What is a number on the page of, and how many digits does it need? |
 | | [viewer-verdict](viewer-verdict.md) | Who says that a picture is current? |
 | | [first-picture](first-picture.md) | What does a dataset's name alone show? |
 | | [clients](clients.md) | How do clients fail over? |
