@@ -37,7 +37,7 @@ def test_a_recovery_records_no_holder_that_was_emptied_since_its_listing(start_c
     leaver, slow, _ = cluster.holders
     cluster.back_up(cluster.dir / "old.db")
     noise = Noise(cluster, side=6).put_all()
-    cluster.up("--holders", 4)
+    cluster.up("--holders", 5)
     cluster.gateways[0].kill()
     cluster.restore(cluster.dir / "old.db")
     for node in cluster.catalog + cluster.gateways:
@@ -46,7 +46,9 @@ def test_a_recovery_records_no_holder_that_was_emptied_since_its_listing(start_c
     cluster.fault("slow", slow, 1000)  # No sooner, or it could not even join.
     cluster.list_holders()
     wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").status == 200, "the recovery to begin reading")
+    cluster.run("drain", "--no-wait", slow.id)  # Or the other drain would wait to read its copies back.
     drain_as_far_as_it_goes(cluster, leaver)
+    assert status_of(cluster)["blocks"] == 0
     cluster.fault("slow", slow, 1)
     recorded = wait_for(lambda: (status := status_of(cluster))["blocks"] and status, "the blocks", pause_s=0.005)
     assert [holder["copies"] for holder in recorded["holders"] if holder["name"] == leaver.id] == [0]
