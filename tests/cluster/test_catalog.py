@@ -526,6 +526,7 @@ def test_a_backup_restores_a_catalog_that_was_lost(cluster: Cluster, tmp_path: P
         dlvr("restore", "--config", member.config_file, tmp_path / "catalog.db")
     cluster.up()
     wait_until_whole(cluster, {"before"})
+    cluster.run("recover")
     assert cluster.call("GET", block).body == voxels
 
 

@@ -64,6 +64,7 @@ def test_a_gateway_that_outlives_its_catalog_voids_no_new_tokens_grants(start_cl
         node.restart()
     wait_until_started(cluster, restarted)
     wait_for(lambda: restarted.metrics()["dlvr_holders_ready"] == 3, "the holders")
+    cluster.list_holders()
     users = ({"name": f"ada{n}", "rights": "write"} for n in itertools.count())  # A 503 may have used a name up.
     made = wait_for(lambda: (a := cluster.call("POST", "/v1/tokens", next(users))).status < 300 and a, "a token")
     (file := cluster.dir / "ada").write_text(made.json()["token"])
