@@ -91,7 +91,7 @@ Async<> give_names_back(Context& context, Revocations& revocations, const Permit
 
 Async<> recover_datasets(Context& context, Revocations& revocations, const Permit& permit, HolderSurvey& survey,
                          RecoveryReport& report) {
-  co_await recover_deletions(context, permit, survey);
+  co_await recover_deletions(context, permit, survey, report);
   const std::optional freed = std::set(report.deleted.begin(), report.deleted.end());
   const std::vector<wire::DatasetNote> notes = co_await missing_notes(context, survey, report);
   for (const wire::DatasetNote& note : notes) {

@@ -10,6 +10,10 @@ namespace {
 
 constexpr int kMostHoldersNamed = 3;
 
+void note_deleted(const std::string& name, RecoveryReport& report) {
+  if (std::ranges::count(report.deleted, name) == 0) report.deleted.push_back(name);
+}
+
 // If holders know of several, any will do.
 std::optional<record::Deletion> forgotten_deletion(const Context& context, DatasetId dataset,
                                                    const HolderSurvey::OfDataset& found) {
@@ -35,7 +39,8 @@ Async<> record_deletions_of_absent_datasets(Context& context, const Permit& perm
 }
 
 // If a holder that is written off returns with blocks of one, that comes back as a hidden dataset.
-Async<> remove_hidden_without_blocks(Context& context, const Permit& permit, const HolderSurvey& survey) {
+Async<> remove_hidden_without_blocks(Context& context, const Permit& permit, const HolderSurvey& survey,
+                                     RecoveryReport& report) {
   const std::set<HolderId> answered(survey.answered.begin(), survey.answered.end());
   bool has_more = !context.catalog.directory().hidden.empty();
   const std::function plan = [&](const Directory& directory, Txn& txn) {
@@ -43,9 +48,10 @@ Async<> remove_hidden_without_blocks(Context& context, const Permit& permit, con
     const auto is_heard = [&](HolderId id) { return answered.contains(id) || is_written_off(directory, id); };
     if (!std::ranges::all_of(holders_to_ask(directory), is_heard)) return;
     for (const auto& [id, deletion] : directory.hidden) {
-      if (!survey.datasets.contains(id) || !survey.datasets.at(id).timesteps.empty()) continue;
+      if (!directory.find(id) || !survey.datasets.contains(id) || !survey.datasets.at(id).timesteps.empty()) continue;
       permit.require();
       has_more = true;
+      note_deleted(own_name(*directory.find(id)), report);
       return plan_hidden_leaving(directory, id, txn);
     }
   };
@@ -78,7 +84,7 @@ Async<> hide_deleted(Context& context, Revocations& revocations, const Permit& p
       if (is_forgotten(directory, *deletion) && !is_sealed(directory, *dataset)) plan_sign(directory, txn);
       return plan_hiding(directory, *deletion, txn);
     };
-    report.deleted.push_back(dataset->description.name);
+    note_deleted(dataset->description.name, report);
     co_await revocations.withdraw(subject_of_dataset(dataset->description.name), plan);
   }
   const Directory& directory = context.catalog.directory();
@@ -88,13 +94,13 @@ Async<> hide_deleted(Context& context, Revocations& revocations, const Permit& p
   if (unheard_groups.size() < kCopies) context.note_deletions_heard();
 }
 
-Async<> recover_deletions(Context& context, const Permit& permit, const HolderSurvey& survey) {
+Async<> recover_deletions(Context& context, const Permit& permit, const HolderSurvey& survey, RecoveryReport& report) {
   const auto is_news = [&](const auto& entry) {
     return has_forgotten_deletion(context.catalog.directory(), entry.first, entry.second);
   };
   if (std::ranges::any_of(survey.datasets, is_news))
     co_await record_deletions_of_absent_datasets(context, permit, survey);
-  co_await remove_hidden_without_blocks(context, permit, survey);
+  co_await remove_hidden_without_blocks(context, permit, survey, report);
 }
 
 }  // namespace dlvr

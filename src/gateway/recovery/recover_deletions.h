@@ -13,7 +13,7 @@ Async<> hide_deleted(Context& context, Revocations& revocations, const Permit& p
 
 // Records the other deletions that holders know of. Takes a hidden dataset off the record if no holder has a block of
 // it.
-Async<> recover_deletions(Context& context, const Permit& permit, const HolderSurvey& survey);
+Async<> recover_deletions(Context& context, const Permit& permit, const HolderSurvey& survey, RecoveryReport& report);
 
 // Whether holders know of a deletion of this dataset that the catalog has forgotten.
 bool has_forgotten_deletion(const Directory& directory, DatasetId id, const HolderSurvey::OfDataset& found);
