@@ -34,6 +34,9 @@ Signatures, the count of witnesses and the version vector are gone. One counter 
 
 Old images of the catalog can bring back the very epoch of a deletion that has been overruled since. So holders note the overruled ids too, and such a holder neither drops its blocks nor forgets the description. The dataset is hidden again.
 
+The model test found a hole in the first version, at its 43,856th seed. A dataset was deleted, kept and deleted again. A back-up with the first deletion overwrote the holders' notes of the second, and a back-up with the keeping then revived the dataset.
+A holder's note now never gives way to a deletion that the holder knows as overruled.
+
 A gateway's own memory of a deletion used to refuse the dataset until the recovery ended, and was then forgotten. It now hides the dataset like any other note, which removed a state.
 
 ## Revoked tokens after old images
@@ -47,4 +50,29 @@ So a gateway whose own disk is intact and shows no loss leaves out the part-time
 ## The first tenth of a second
 
 After old images of the members and the gateways, a gateway answered from a deleted dataset's summaries until the first holder had told it otherwise. A gateway that starts while the catalog is recovering now has no lease
-until a pass has heard all but two groups, or for 3 s. The lease was the place for it, since every answer and the health check already go through it. A gateway that runs through the cold start is not held up, because it has its own proof of continuity.
+until a pass has heard all but two groups, or enough holders to meet any deletion, or for 3 s. Counting those from the gateway's start alone was a mistake: after a power cut the holders often start later, and users were then let in a moment before the pass.
+So the 3 s begin again when enough holders have told of revoked tokens. The lease was the place for it, since every answer and the health check already go through it. A gateway that runs through the cold start is not held up, because it has its own proof of continuity.
+
+## What is left
+
+- Old images are put back twice. The first set is from before a deletion that the recovery does not meet, because it was never confirmed or all who noted it are away, and the dataset takes an upload. The second set has the deletion, in the present epoch, which then drops that upload too.
+  Its twin is a holder that slept through a deletion and a power cut. The version vectors told the two apart, at the price of a write in each generation. The model test meets this at seed 1,607, and leaves it out.
+- While no holder at all is up after old images, the admin token still reads a deleted dataset's description and histogram. Its twin is a power cut with all holders down.
+- A drain cannot end while a hidden dataset has a block on record whose copies were all dropped. The drain's remark points to `dlvr hidden list`.
+
+## Earlier cases that the rule outdates
+
+These reproductions of earlier bugs no longer get through their own steps, since each expects a recovery to end without `dlvr recover`. The tests are in `tests/cluster`.
+
+| case | the test that holds its result now |
+|---|---|
+| `rollback/old_drains_undo_a_deletion` | `test_recovery.py`: `test_holders_that_were_drained_since_the_backup_are_not_waited_for`, and `test_hidden_datasets.py`: `test_what_a_holder_still_has_waits_for_the_admin` |
+| `rollback/old_folders_after_an_empty_catalog_revive_tokens` | `test_generations.py`: `test_a_catalog_that_was_left_behind_revives_no_token` |
+| `operating/stolen_holder_cannot_be_revoked` | `test_sessions.py`: `test_a_holder_that_has_never_joined_can_be_revoked`, and `test_generations.py`: `test_revoked_holders_that_start_first_after_a_restore_stay_out` |
+
+These still pass, but may prove nothing, because they accept a refused deletion or a refused upload. Their tests are in `test_hidden_datasets.py`.
+
+| case | the test that holds its result now |
+|---|---|
+| `rollback/deletion_beside_a_down_holder_is_undone`, `rollback/recover_is_silent_about_an_undone_deletion` | `test_what_a_holder_still_has_waits_for_the_admin` |
+| `rollback/forgotten_deletion_destroys_later_uploads`, `rollback/write_off_lets_an_old_deletion_through` | `test_an_overruled_deletion_that_comes_back_destroys_nothing`, `test_a_holder_that_returns_after_the_recovery_keeps_its_blocks_and_voids_no_token` |

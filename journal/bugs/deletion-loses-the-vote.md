@@ -5,4 +5,4 @@
 - **Cause.** A deletion needed three holders' notes, and those of a lost vote were erased. The warning lived in one gateway's memory, and names came back only when the operator asked.
 - **Fix.** Gateways sign deletions, so one note is proof. The pass that repeats one gives its name to the successor. The warning is in the catalog.
 - **Cost.** A signature, of about 1 ms, for each deletion.
-- **Test.** `tests/cluster/test_forgotten_deletions.py`: `test_a_deletion_holds_and_the_successor_gets_its_name`.
+- **Test.** `tests/cluster/test_hidden_datasets.py`. The signatures have since given way to [hiding](../hidden-deletions.md).

@@ -5,4 +5,4 @@
 - **Cause.** Whether anything had been saved since was guessed from which holders answered. Holders that were away or written off did not count.
 - **Fix.** A deletion covers only the stamps that it knew, and a holder whose description has a higher one keeps its blocks: see [generations.md](../generations.md).
 - **Cost.** A dataset's first upload after each cold start takes one more write to the catalog.
-- **Test.** `tests/cluster/test_forgotten_deletions.py`.
+- **Test.** `tests/cluster/test_hidden_datasets.py`. The stamps have since given way to [hiding](../hidden-deletions.md).

@@ -271,10 +271,14 @@ def test_a_gateway_that_remembers_a_deletion_hides_the_dataset(start_cluster: St
     assert noise.get(0).status == 404 and hidden_names(cluster) == ["noise"]
 
 
-def test_old_images_answer_for_no_deleted_dataset_while_the_holders_are_asked(start_cluster: StartCluster) -> None:
-    """The holders start just after the gateway, which could answer from the summaries in the catalog."""
+@pytest.mark.parametrize("holders_are_late", [False, True])
+def test_old_images_answer_for_no_deleted_dataset_while_the_holders_are_asked(
+    start_cluster: StartCluster, holders_are_late: bool
+) -> None:
+    """The holders start after the gateway, which could answer from the summaries in the catalog."""
     cluster = start_cluster(*NO_REPAIR, holders=3)
     Noise(cluster, side=1).put_all()
+    token = cluster.run("token create", "ada").stdout.strip()
     take_images(cluster)
     delete_without(cluster, [])
     gateway = cluster.gateways[0]
@@ -291,11 +295,13 @@ def test_old_images_answer_for_no_deleted_dataset_while_the_holders_are_asked(st
 
     def ask(_: int) -> None:
         with contextlib.suppress(OSError, http.client.HTTPException):
-            statuses.add(cluster.call("GET", "/v1/datasets/noise/timesteps/0/histogram").status)
+            statuses.add(cluster.call("GET", "/v1/datasets/noise/timesteps/0/histogram", token=token).status)
 
     with meanwhile(ask):
         wait_for(lambda: "the catalog is recovering" in gateway.log.read_text()[logged:], "the gateway's start")
+        if holders_are_late:
+            cluster.wait_until_serving()
         for holder in cluster.holders:
             holder.restart()
-        wait_for(lambda: 404 in statuses, "the denial")
+        wait_for(lambda: 401 in statuses, "the sign of a loss, which voids the token")
     assert 200 not in statuses

@@ -66,9 +66,10 @@ bool RevocationCopies::has_heard_enough() const {
   return !holders.empty() && (have_all_answered || meets_all_keepers(holders));
 }
 
-Async<> RevocationCopies::require_heard(const char* reason, Time due) {
+Async<> RevocationCopies::require_heard(const char* reason, Time due, bool three_will_do) {
   if (context_.roster.members().empty()) co_return;  // No call can reach a voxel.
   for (const Time deadline = std::min(due, Clock::now() + kHearingPatience); !has_heard_enough();) {
+    if (three_will_do && heard_.size() >= kCopies) co_return;
     if (Clock::now() >= deadline) {
       throw Fault(FaultKind::unavailable, reason,
                   "the catalog may have gone back, and too few holders have said what was revoked: start them, or "
@@ -136,8 +137,11 @@ Async<> RevocationCopies::ask(HolderId holder, Told& told) {
     if (!holders_.contains(name)) learn_of_holder(revocation);
   }
   if (reply.message.are_the_same()) told.tokens_had = asked;
+  const bool had_enough = has_heard_enough();
   with_gaps_.erase(holder);
   (reply.message.has_gaps() ? with_gaps_ : heard_).insert(holder);
+  // Users are let in from now on, and these holders may know of a deletion too.
+  if (!had_enough && has_heard_enough()) context_.begin_hearing_deletions();
   answered_.notify_all();
 }
 

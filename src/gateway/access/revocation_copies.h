@@ -24,7 +24,7 @@ class RevocationCopies {
   // While the catalog may have gone back, waits a little for the answers of enough holders: see keepers.h. One whose
   // folder has gaps counts only once all have answered.
   // Throws an unavailable Fault with this reason if they do not come.
-  Async<> require_heard(const char* reason, Time due = Time::max());
+  Async<> require_heard(const char* reason, Time due, bool three_will_do = false);
 
   // Returns once the live holders have all that the replica shows, or have had a moment for it.
   Async<> spread();

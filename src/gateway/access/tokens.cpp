@@ -78,10 +78,10 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind, FindDeadlin
     // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
     if (!lease_.is_valid()) std::ignore = co_await catalog_.try_catch_up(kAdminPatience);
     const Permit permit = Permit::of_admin(hash, &catalog_);
-    // While a recovery awaits the holders, it refuses reads itself, and says why.
-    const bool may_read_too_much = catalog_.directory().is_lost && !awaits_holders(catalog_.directory());
-    const bool needs_holders = kind == CallKind::change || (kind != CallKind::rescue && may_read_too_much);
-    if (!permit.is_revoked() && needs_holders) co_await copies_.require_heard("too_few_holders", due);
+    const bool needs_holders = kind == CallKind::change || (kind != CallKind::rescue && catalog_.directory().is_lost);
+    // While a recovery awaits the holders it refuses every read of data, and only it can tell the admin why.
+    const bool shows_nothing = kind != CallKind::change && awaits_holders(catalog_.directory());
+    if (!permit.is_revoked() && needs_holders) co_await copies_.require_heard("too_few_holders", due, shows_nothing);
     if (!permit.is_revoked() && !copies_.is_lost(hash)) co_return permit;
     throw Fault(FaultKind::unauthenticated, "bad_token", "this admin token has been replaced, and cannot be put back");
   }

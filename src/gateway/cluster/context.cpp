@@ -45,7 +45,7 @@ Context::Context(Node& node, asio::thread_pool& prompt_workers, asio::thread_poo
     });
   });
   catalog.on_edition([this] {
-    if (hears_deletions_until_ == Time::max()) hears_deletions_until_ = Clock::now() + kHearingPatience;
+    if (hears_deletions_until_ == Time::max()) begin_hearing_deletions();
     if (!catalog.directory().recovering) note_deletions_heard();
   });
   spawn(node.loop(), scrub_catalog(catalog, members, [this] { return directs(); }));
@@ -86,6 +86,10 @@ bool Context::is_in_doubt(const DatasetEntry& dataset) const {
 bool Context::is_hearing_deletions() const {
   const Directory& directory = catalog.directory();
   return directory.recovering && !directory.is_lost && Clock::now() < hears_deletions_until_;
+}
+
+void Context::begin_hearing_deletions() {
+  if (hears_deletions_until_ != Time::min()) hears_deletions_until_ = Clock::now() + kHearingPatience;
 }
 
 void Context::require_known_names() const {

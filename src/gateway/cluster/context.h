@@ -30,6 +30,7 @@ struct Context {
   // A gateway that starts after a cold start has nothing but the holders to tell it that the catalog has gone back.
   // So it serves only once a recovery has heard them, or they have had a few seconds.
   bool is_hearing_deletions() const;
+  void begin_hearing_deletions();  // Those seconds begin anew, unless it has heard them.
   void note_deletions_heard() { hears_deletions_until_ = Time::min(); }
   // These throw "not_recovered". The second is for a call on a loaded dataset's first ready timestep, or on all of
   // them.

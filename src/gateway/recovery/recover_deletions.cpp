@@ -91,7 +91,8 @@ Async<> hide_deleted(Context& context, Revocations& revocations, const Permit& p
   std::set<std::string> unheard_groups;
   for (const std::string& name : missed_holders(directory, report).names)
     unheard_groups.insert(directory.holders.at(name).group());
-  if (unheard_groups.size() < kCopies) context.note_deletions_heard();
+  if (unheard_groups.size() < kCopies || verdict_on_answers(context, survey, report).knows_deletions)
+    context.note_deletions_heard();
 }
 
 Async<> recover_deletions(Context& context, const Permit& permit, const HolderSurvey& survey, RecoveryReport& report) {
