@@ -380,7 +380,7 @@ Async<> NoteSender::introduce(HolderId holder) {
       throw Fault(FaultKind::unavailable, too_few_holders().reason,
                   "too few older holders have noted the new holder " + member->link->name +
                       " for its blocks to outlast a loss of the catalog: start them or write them off (`dlvr recover "
-                      "--write-off NAMES --accept-loss`)");
+                      "--write-off NAMES --power-cut`)");
     }
     co_await introducing_.run_or_join(0, attempt);
   }
