@@ -37,6 +37,9 @@ Old images of the catalog can bring back the very epoch of a deletion that has b
 The model test found a hole in the first version, at its 43,856th seed. A dataset was deleted, kept and deleted again. A back-up with the first deletion overwrote the holders' notes of the second, and a back-up with the keeping then revived the dataset.
 A holder's note now never gives way to a deletion that the holder knows as overruled.
 
+One run of a cluster test found a hidden dataset with blocks but no description, after a back-up that had the deletion. A restored catalog answers for a moment before its new epoch is marked, and a gateway could pass the deletion on as final meanwhile.
+Holders now erase a description only for a sound catalog, and drop voxels only once the gateway has compared the catalog with its memory.
+
 A gateway's own memory of a deletion used to refuse the dataset until the recovery ended, and was then forgotten. It now hides the dataset like any other note, which removed a state.
 
 ## Revoked tokens after old images

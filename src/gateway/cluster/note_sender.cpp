@@ -274,8 +274,9 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
     if (note && may_add(dataset->id)) *request.add_notes() = std::move(*note);
   }
   for (const auto& [dataset, deletion] : catalog_.directory().deleted) {
-    const bool is_final =
-        is_deleted_for_good(catalog_.directory(), dataset) && !knows_as_overruled(noted, dataset, deletion.id());
+    // A catalog that was just restored may have yet to begin its epoch.
+    const bool is_final = is_sound && is_deleted_for_good(catalog_.directory(), dataset) &&
+                          !knows_as_overruled(noted, dataset, deletion.id());
     const bool is_known = knows(noted, deletion) && (!is_final || noted.deleted.contains(dataset));
     if (!is_known && may_add(dataset)) add_deletion(deletion, is_final, *request.add_notes());
   }
@@ -315,9 +316,7 @@ Async<> NoteSender::send_missing(HolderId holder) {
 
 void NoteSender::start_updates() {
   if (!std::exchange(was_sound_, is_sound_()) && was_sound_) {
-    for (auto& [id, noted] : noted_) {
-      if (noted.has_gaps || !noted.unreadable.empty()) noted.edition = 0;
-    }
+    for (auto& [id, noted] : noted_) noted.edition = 0;
   }
   std::vector<HolderId> holders;
   for (const auto& [id, member] : roster_.members()) {

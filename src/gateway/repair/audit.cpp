@@ -36,7 +36,8 @@ Async<Audit> list_mismatches(Context& context, HolderId holder, const Digests& r
     if (!directory.find(dataset) && !directory.deleted.contains(dataset)) audit.of_unknown_datasets += digest.count();
   }
   for (const auto& [dataset, bytes] : totals.dataset_bytes()) {
-    if (is_deleted_for_good(directory, dataset)) audit.deleted.insert(dataset);
+    // Until this gateway has checked, the catalog may be a restored one that has yet to begin its epoch.
+    if (context.has_reminded_catalog && is_deleted_for_good(directory, dataset)) audit.deleted.insert(dataset);
   }
   for (const auto& [key, difference] : differences) {
     if (difference == 0) continue;
