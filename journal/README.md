@@ -56,6 +56,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [portable-build](portable-build.md) | How does one file run on any Linux? |
 | storage | [store](store.md) | How does a holder keep its blocks? |
 | | [placement](placement.md) | Which holders get which blocks? |
+| | [index-of-boxes](index-of-boxes.md) | How do blocks, parts, regions and leaves share one index? |
 | | [regions](regions.md) | Which get the coarse copies, and who builds them? |
 | | [catalog](catalog.md) | What goes in etcd, and how does repair avoid races? |
 | | [evidence](evidence.md) | What may destroy a copy, and who checks the catalog? |
