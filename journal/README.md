@@ -65,6 +65,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [recovering](recovering.md) | What is enough to trust a catalog after a cold start? |
 | | [generations](generations.md) | What proves, after a loss, what was saved and what was deleted? |
 | | [sealing](sealing.md) | How does a recovery do without weighing evidence? |
+| | [breaking-the-seal](breaking-the-seal.md) | What did an hour of restores and power cuts find? |
 | | [hidden-deletions](hidden-deletions.md) | What may a recovered deletion do? |
 | | [two-witnesses](two-witnesses.md) | What is one holder's word worth? |
 | | [exact-margins](exact-margins.md) | How exactly must margins agree? |

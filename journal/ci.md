@@ -73,3 +73,35 @@ Unit tests keep a core each. With three to a core, `MoreHoldersThanAreDialledAtO
 
 What is left is the build, and the cluster tests' waits for leases and elections. An idle cluster costs 0.3 to 0.4 cores, three quarters of it in its five etcd members,
 and holds 615 MB of disk that they preallocate.
+
+## Sanitizers
+
+`scripts/sanitize` builds the unit and model tests twice more, with clang 19 at `-O1`. The figures here are from a machine with a load of 80 to 250 on 32 cores, so they are high.
+
+The first build with the address and undefined-behaviour sanitizers took 10,400 core-seconds, and its tests 1,300. Neither they nor the thread sanitizer found a bug in the program. Three things failed all the same.
+
+| failure | cause | change |
+|---|---|---|
+| An assertion in Beast's parser of chunks | The preset had dropped `NDEBUG`. Beast 1.81 asserts that five bytes have come once it has seen the last chunk's header, which has three. | The presets keep `NDEBUG`, as the program does. |
+| NaN converted to an integer, in four shards of `render` | Idle lanes hold NaN, and their offsets are clamped afterwards. Highway's emulated target does that with a plain cast. | That one check is off for that folder. |
+| Two programs crashed before `main` | Function clones are chosen before the thread sanitizer starts, and clang does not define the macro that left them out. | The build defines its own. |
+
+We tried to make the builds cheaper. These are seconds of processor time for `repair/director.cpp`:
+
+| | g++ `-O2` | clang, address and undefined | clang, thread |
+|---|---|---|---|
+| as built | 26 | 37 | 24 |
+| syntax only | 16.5 | 15 | |
+| `-O0` | | 26 | 23 |
+| with Asio, JSON, protobuf and spdlog precompiled | 25 | 28 | |
+
+The guess was that parsing the libraries dominates, and that a precompiled header would halve every build. It gains a quarter with clang and almost nothing with g++, whose header has 315 MB.
+A trace of another file showed the time spread over the project's own headers and their templates, with nothing over 0.6 s. `-O0` would slow the model tests, which already take minutes. Neither was kept.
+
+What was kept is that ccache now goes by paths relative to the checkout. A fresh clone then compiles only what this machine has not compiled before: the ordinary build took 95 s beside the linters, with most files cached.
+
+Giving tests one catalog member instead of five was estimated and not built. A cluster takes about 5 core-seconds to start, half of it etcd's, and its five members idle at 0.2 cores.
+For the 170 tests that ignore the catalog that is about 700 core-seconds, or 20 s of a run. The tests mostly wait, so only moving them to a virtual clock would halve their time. That has not been done.
+
+Two cluster tests failed once each with "Address already in use" as a node restarted, while clusters outside the test suite ran on the same machine. The fixture's claim on a block of ports keeps new clusters away, but not a stopped one that had the block earlier and starts again.
+That this was the cause is inferred.
