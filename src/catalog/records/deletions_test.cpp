@@ -24,6 +24,7 @@ class Deletions : public testing::Test {
     ++revision_;
     for (const auto& put : txn.puts) keys_[put.key] = put.value;
     std::vector<KeyValue> changes;
+    changes.reserve(txn.puts.size());
     for (const auto& put : txn.puts) changes.push_back({put.key, put.value, revision_});
     for (const KeyRange& range : txn.deletes) {
       std::erase_if(keys_, [&](const auto& entry) {
