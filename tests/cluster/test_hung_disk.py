@@ -64,13 +64,17 @@ def test_its_audit_does_not_hide_that_another_holder_was_wiped(start_cluster: St
         Noise(cluster, side=1, name=name).put_all()
     stored = block_bytes_on(wiped)
     hang.touch()
-    cluster.run("dataset delete", "deleted")  # All holders are audited together, and one cannot drop its copy.
-    wait_for(lambda: block_bytes_on(wiped) < stored, "the audit")
-    wiped.wipe()
-    wiped.restart()
-    wait_for(lambda: f"holder {wiped.id} has lost 1 copies" in cluster.gateways[0].log.read_text(), "the loss to show")
-    assert http_call(hung.status_url, "GET", "/healthz").status == 200  # It gives its disk up after 30 s.
-    hang.unlink()
+    with futures.ThreadPoolExecutor(1) as pool:
+        # It takes effect at once, but its answer waits for the hung holder's group to note it.
+        pool.submit(cluster.run, "dataset delete", "deleted", check=False)
+        # All holders are audited together, and one cannot drop its copy.
+        wait_for(lambda: block_bytes_on(wiped) < stored, "the audit")
+        wiped.wipe()
+        wiped.restart()
+        log = cluster.gateways[0].log
+        wait_for(lambda: f"holder {wiped.id} has lost 1 copies" in log.read_text(), "the loss to show")
+        assert http_call(hung.status_url, "GET", "/healthz").status == 200  # It gives its disk up after 30 s.
+        hang.unlink()
 
 
 def test_a_derivation_waits_for_a_holder_that_an_upload_would_pass_over(
