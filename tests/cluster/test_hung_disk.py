@@ -66,7 +66,7 @@ def test_its_audit_does_not_hide_that_another_holder_was_wiped(start_cluster: St
     hang.touch()
     with futures.ThreadPoolExecutor(1) as pool:
         # It takes effect at once, but its answer waits for the hung holder's group to note it.
-        pool.submit(cluster.run, "dataset delete", "deleted", check=False)
+        deletion = pool.submit(cluster.run, "dataset delete", "deleted", check=False)
         # All holders are audited together, and one cannot drop its copy.
         wait_for(lambda: block_bytes_on(wiped) < stored, "the audit")
         wiped.wipe()
@@ -75,6 +75,7 @@ def test_its_audit_does_not_hide_that_another_holder_was_wiped(start_cluster: St
         wait_for(lambda: f"holder {wiped.id} has lost 1 copies" in log.read_text(), "the loss to show")
         assert http_call(hung.status_url, "GET", "/healthz").status == 200  # It gives its disk up after 30 s.
         hang.unlink()
+    assert deletion.result().returncode == 0 or "the change is in force" in deletion.result().stderr
 
 
 def test_a_derivation_waits_for_a_holder_that_an_upload_would_pass_over(
