@@ -45,12 +45,16 @@ def test_everything_comes_back_after_all_five_members_are_wiped(start_cluster: S
     labels = {"field": "densité", "units": "g/cm³", "times": [0.25, 1.5]}
     assert cluster.call("PUT", "/v1/datasets/empty", described | labels).status < 300
     cluster.run("synth", "--dataset", "nova", "--shape", 64, "--block", 16, "--timesteps", 3)
-    Noise(cluster, seed=2).put_all()
     absent = cluster.holders[0]
+    lasting = {path.stem for holder in cluster.holders for path in holder.dir.glob("*.dataset")}
+    Noise(cluster, seed=2).put_all()
     absent.kill()
+    leftovers = [path for path in absent.dir.glob("*.receipts") if path.stem not in lasting]
     cluster.run("dataset delete", "noise")
     noise = Noise(cluster).put_all()
     absent.restart()
+    # Until it has heard of the deletion, a recovery would rightly bring its copies back as a hidden dataset.
+    wait_for(lambda: not any(path.exists() for path in leftovers), "the deletion to reach it")
     wait_for(lambda: regions_are_whole(cluster), "the regions")
     datasets, summaries = datasets_of(cluster), records(cluster.catalog[0], SUMMARIES)
     regions = {path for holder in cluster.holders for path in holder.dir.glob("*.region")}
