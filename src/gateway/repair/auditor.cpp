@@ -109,7 +109,8 @@ Async<> Auditor::run() {
     for (const auto& [id, member] : context_.roster.members()) {
       if (checked_.contains(id) && findings_.lost.on(id).empty()) context_.notes.note_refilled(id);
       if (!member.is_live() || due_[id] > now || !checking_.emplace(id, round).second) continue;
-      due_[id] = now + from_seconds(interval_s);
+      // Until this gateway has checked the catalog, an audit drops no deleted dataset, so another must follow.
+      due_[id] = now + (context_.has_reminded_catalog ? from_seconds(interval_s) : kRetryPause);
       holders.push_back(id);
     }
     if (now >= next_recheck_) start_recheck();
