@@ -216,6 +216,8 @@ def test_a_drain_files_no_block_under_another_time(start_cluster: StartCluster) 
     cluster = cluster_whose_later_holders_noted_another_time(start_cluster)
     with contextlib.suppress(subprocess.TimeoutExpired):  # See the next test.
         dlvr("drain", "--dir", cluster.dir, "h0", timeout_s=30)
+    was_refused = "lacks the dataset's description" in cluster.gateways[0].log.read_text()
+    assert was_refused or cluster.revoked() == ["h0"]
     cluster.run("recover", check=False)
     assert ready_times(cluster) == [10]
 
