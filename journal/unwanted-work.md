@@ -40,3 +40,15 @@ The same four drags then ended after 1.5 to 2.1 s, with half or all of the rays.
 - Three times are called the deadline: when the picture is taken, when a timeout becomes true, and when a task is due. Code that used the first for the second wrote false events.
 
 A model other than the author checked the three tests that were replaced with this work. No limit, workload or seed was loosened, and the scripted holder's new order is the real one's.
+
+## The whole, timed in turn
+
+These are close views on 48 slowed holders with blocks of 256³, on an otherwise idle EPYC of 32 cores without AVX-512. Each seed ran once on `1649f911` and then on `78c03839`. No run had a violation, a refusal or a hole.
+
+| seed | headline, dB | median, dB | frames under 30 dB | the host kept the cores waiting, s |
+|---|---|---|---|---|
+| 8317 | 19.9, 21.4 | 36.8, 38.5 | 20.0%, 17.5% | 13, 0.6 |
+| 8318 | 18.1, 18.3 | 43.9, 45.9 | 14.6%, 10.4% | 0.6, 0.7 |
+| 8319 | 20.1, 19.7 | 39.6, 38.0 | 16.2%, 15.8% | 32, 40 |
+
+So these fixes cost nothing that three runs can show, and no gain is claimed.
