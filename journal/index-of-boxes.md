@@ -105,7 +105,7 @@ Parts are only a cache, so of these they touch only `holder/store`, `gateway/pla
 | `catalog/records` | `block_table`, `block_writer`, `catalog`, `facts_cache`, `ready_marks`, `summary_files` | store the tree, and count for each timestep. Pages are sized from the dataset's description. |
 | `gateway/api`, `gateway/cluster`, `gateway/recovery` | `data_service`, `voxel_routes`, `context`, `recover_blocks` | count, and refuse a block before its tree. Recovery needs the tree from the holders. |
 | `gateway/blocks` | `box_reading`, `direct_ingest`, `layouts`, `reading`, `saving` | count, place and walk. `saving` takes a dense box between two ids. |
-| `gateway/placement` | `cubes`, `placement`, `region_tiers`, `census` | form cubes from runs of ids, which are neighbours in space within a block of tier 0. `make_layout` takes a dense grid. |
+| `gateway/placement` | `cubes`, `placement`, `region_sets`, `census` | form cubes from runs of ids, which are neighbours in space within a block of tier 0. `make_layout` takes a dense grid. |
 | `gateway/repair` | `block_examiner`, `copy_order.h`, `region_orders` | count and walk. |
 | `gateway/reduce` | `cube_maker`, `deriving`, `fan_out`, `reducing`, `request`, `result` | count, walk, and give a voxel's tier with its place. Compare fields' trees with `==`. |
 | `holder/store` | `answers`, `assembly`, `copier`, `cut_service`, `pack` | count and place. A pack finds an item's box from its id and the geometry, so it needs the tree or the box. |
@@ -119,5 +119,4 @@ Parts are only a cache, so of these they touch only `holder/store`, `gateway/pla
 
 - A deep tier's geometry has up to 2⁷⁸ blocks. Its `block_id()`, `block_count()` and `IndexBox::count()` overflow, and so does any number for a voxel of the whole volume, as reductions use for extremes.
 - `validate` refuses a geometry with a side over 2²⁰ or too many blocks, and runs on every geometry that arrives in a message. So send tier 0's geometry and the tier.
-- `TierKey` and `RegionTier` are older, and mean the regions with one finest level. They have nothing to do with a tree's tiers, and should be renamed before the two meet.
 - `leaf_at` follows the bounds exactly. `LevelBox::meeting` forgives a millionth of a voxel, and is the one to use for a user's coordinates.

@@ -15,7 +15,7 @@
 #include "common/base/text_file.h"
 #include "common/net/authority.h"
 #include "common/node/process.h"
-#include "gateway/placement/region_tiers.h"
+#include "gateway/placement/region_sets.h"
 #include "stand_in_holder.h"
 
 namespace dlvr {
@@ -60,7 +60,7 @@ Puts start_holders(Loops& loops, const Options& options, Holders& holders) {
 }
 
 // Copies are dealt in turn, which puts a block's three in three groups.
-Puts deal_timestep(const TimestepKey& key, const std::vector<RegionTier>& tiers, bool summarised, Holders& holders) {
+Puts deal_timestep(const TimestepKey& key, const std::vector<RegionSet>& sets, bool summarised, Holders& holders) {
   auto deal = [turn = scramble(key.dataset << 32 | key.timestep) >> 1, &holders]() mutable -> HolderId {
     return turn++ % holders.size();
   };
@@ -79,9 +79,9 @@ Puts deal_timestep(const TimestepKey& key, const std::vector<RegionTier>& tiers,
     if (summarised) puts.push_back({keys::of(keys::kSummaries, keys::Page{key, number}), summary_page});
   }
   const Fingerprint content = content_of(fingerprints);
-  for (const RegionTier& tier : tiers) {
-    for (const BlockId corner : tier.corners) {
-      for (int n = 0; n < tier.copies; ++n) holders[deal()].regions.push_back({key, tier.finest, corner, content});
+  for (const RegionSet& set : sets) {
+    for (const BlockId corner : set.corners) {
+      for (int n = 0; n < set.copies; ++n) holders[deal()].regions.push_back({key, set.finest, corner, content});
     }
   }
   return puts;
@@ -89,12 +89,12 @@ Puts deal_timestep(const TimestepKey& key, const std::vector<RegionTier>& tiers,
 
 Async<> fill(Loops& loops, const Options& options, Etcd& etcd, const RegionCopies& copies, Holders& holders) {
   Puts directory = start_holders(loops, options, holders);
-  const std::vector<RegionTier> tiers = region_tiers(kGeometry, copies);
+  const std::vector<RegionSet> sets = region_sets(kGeometry, copies);
   for (DatasetId id = 1; id <= options.fields; ++id) {
     const DatasetEntry entry{{fmt::format("field{}", id), kGeometry, options.timesteps}, id};
     directory.push_back({keys::kDatasets + entry.description.name, entry.encode()});
     for (uint32_t timestep = 0; timestep < options.timesteps; ++timestep) {
-      Puts pages = deal_timestep({id, timestep}, tiers, id == 1 && timestep < options.summarised, holders);
+      Puts pages = deal_timestep({id, timestep}, sets, id == 1 && timestep < options.summarised, holders);
       co_await put_all(etcd, std::move(pages));
     }
   }

@@ -17,7 +17,7 @@ from harness import Cluster, temporary_cluster, wait_for
 from uploads import MARGIN, block_bytes_on
 
 BLOCK = 16
-GRID = (2, 3, 9)  # z, y, x. Long enough for all three tiers of regions.
+GRID = (2, 3, 9)  # z, y, x. Long enough for all three sets of regions.
 DRAINED, DRAINING = "h5", "h4"  # In the archives from 0.3.0 on.
 
 

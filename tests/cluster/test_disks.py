@@ -15,7 +15,7 @@ from test_forgetful_catalog import put_images_back, take_images
 Volume = npt.NDArray[np.float32]
 
 BLOCK = 16
-GRID = (9, 3, 2)  # Long enough for all three tiers of regions.
+GRID = (9, 3, 2)  # Long enough for all three sets of regions.
 BLOCKS = list(itertools.product(*map(range, reversed(GRID))))  # (z, y, x), in order of id.
 BLOCK_PATH = "/v1/datasets/rot/timesteps/0/blocks/{}"
 

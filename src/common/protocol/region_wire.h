@@ -1,4 +1,4 @@
-// A holder's announcements of its regions. Those of one tier share all but their corner, so they travel as runs.
+// A holder's announcements of its regions. Those of one set share all but their corner, so they travel as runs.
 #pragma once
 
 #include <span>

@@ -13,8 +13,8 @@ using Entries = std::vector<uint64_t>;
 // About 50 MB.
 constexpr size_t kMostIndexedCopies = 2'000'000;
 
-constexpr uint64_t entry_of(uint32_t tier, BlockId corner) { return uint64_t{tier} << 32 | corner; }
-constexpr uint32_t tier_of(uint64_t entry) { return entry >> 32; }
+constexpr uint64_t entry_of(uint32_t set, BlockId corner) { return uint64_t{set} << 32 | corner; }
+constexpr uint32_t set_of(uint64_t entry) { return entry >> 32; }
 constexpr BlockId corner_of(uint64_t entry) { return static_cast<BlockId>(entry); }
 
 Entries as_set(Entries entries) {
@@ -49,13 +49,13 @@ void splice(Entries& list, ptrdiff_t first, ptrdiff_t count, const Entries& repl
 
 }  // namespace
 
-std::vector<std::pair<BlockId, HolderId>> RegionMap::TierSnapshot::copies() const {
+std::vector<std::pair<BlockId, HolderId>> RegionMap::SetSnapshot::copies() const {
   std::vector<std::pair<BlockId, HolderId>> copies;
   for (size_t holder = 0; holder < lists_.size(); ++holder) {
     if (!lists_[holder]) continue;
     const List& list = *lists_[holder];
     auto entry = std::ranges::lower_bound(list, entry_of(number_, 0));
-    for (; entry != list.end() && tier_of(*entry) == number_; ++entry) copies.emplace_back(corner_of(*entry), holder);
+    for (; entry != list.end() && set_of(*entry) == number_; ++entry) copies.emplace_back(corner_of(*entry), holder);
   }
   return copies;
 }
@@ -86,7 +86,7 @@ void RegionMap::announce(HolderId holder, std::span<const RegionKey> added, std:
   std::ranges::set_union(kept, more, std::back_inserter(after));
   if (std::ranges::equal(before, after)) return;
 
-  // In this order, or a tier might give up its number between the two.
+  // In this order, or a set might give up its number between the two.
   for_each_lacking(after, before, [&](uint64_t entry) { note_added(holder, entry); });
   for_each_lacking(before, after, [&](uint64_t entry) { note_removed(holder, entry); });
   const ptrdiff_t first = before.data() - list->data();
@@ -96,50 +96,50 @@ void RegionMap::announce(HolderId holder, std::span<const RegionKey> added, std:
 
 RegionMap::Holders RegionMap::holders(const RegionKey& region) {
   Holders current;
-  const auto number = numbers_.find(TierKey::around(region));
+  const auto number = numbers_.find(RegionSetKey::around(region));
   if (number == numbers_.end()) return current;
-  Tier& tier = tiers_[number->second];
-  tier.last_question = ++questions_;
-  if (tier.index.empty()) {
-    make_room_to_index(tier);
-    for (const auto& [corner, holder] : snapshot(tier.key).copies()) tier.index[corner].push_back(holder);
-    for (auto& [corner, all] : tier.index) std::sort(all.begin(), all.end(), by_rank());
+  Set& set = sets_[number->second];
+  set.last_question = ++questions_;
+  if (set.index.empty()) {
+    make_room_to_index(set);
+    for (const auto& [corner, holder] : snapshot(set.key).copies()) set.index[corner].push_back(holder);
+    for (auto& [corner, all] : set.index) std::sort(all.begin(), all.end(), by_rank());
   }
-  const auto all = tier.index.find(region.corner);
-  if (all == tier.index.end()) return current;
+  const auto all = set.index.find(region.corner);
+  if (all == set.index.end()) return current;
   current.resize(all->second.size(), boost::container::default_init);
   const auto is_current = [this](HolderId holder) { return is_current_[holder]; };
   current.erase(std::copy_if(all->second.begin(), all->second.end(), current.begin(), is_current), current.end());
   return current;
 }
 
-void RegionMap::make_room_to_index(const Tier& wanted) {
-  std::vector<Tier*> indexed;
-  for (Tier& tier : tiers_) {
-    if (!tier.index.empty()) indexed.push_back(&tier);
+void RegionMap::make_room_to_index(const Set& wanted) {
+  std::vector<Set*> indexed;
+  for (Set& set : sets_) {
+    if (!set.index.empty()) indexed.push_back(&set);
   }
-  std::ranges::sort(indexed, std::greater(), &Tier::last_question);
+  std::ranges::sort(indexed, std::greater(), &Set::last_question);
   size_t copies = wanted.copies;
-  for (Tier* tier : indexed) {
-    copies += tier->copies;
-    if (copies > kMostIndexedCopies) tier->index = decltype(tier->index)();
+  for (Set* set : indexed) {
+    copies += set->copies;
+    if (copies > kMostIndexedCopies) set->index = decltype(set->index)();
   }
 }
 
-std::vector<TierKey> RegionMap::tiers() const {
-  std::vector<TierKey> keys;
+std::vector<RegionSetKey> RegionMap::sets() const {
+  std::vector<RegionSetKey> keys;
   keys.reserve(numbers_.size());
   for (const auto& [key, number] : numbers_) keys.push_back(key);
   return keys;
 }
 
-size_t RegionMap::count_copies(const TierKey& key) const {
+size_t RegionMap::count_copies(const RegionSetKey& key) const {
   const auto number = numbers_.find(key);
-  return number == numbers_.end() ? 0 : tiers_[number->second].copies;
+  return number == numbers_.end() ? 0 : sets_[number->second].copies;
 }
 
-RegionMap::TierSnapshot RegionMap::snapshot(const TierKey& key) const {
-  TierSnapshot snapshot;
+RegionMap::SetSnapshot RegionMap::snapshot(const RegionSetKey& key) const {
+  SetSnapshot snapshot;
   if (const auto number = numbers_.find(key); number != numbers_.end()) {
     snapshot.number_ = number->second;
     snapshot.lists_ = lists_;
@@ -147,12 +147,12 @@ RegionMap::TierSnapshot RegionMap::snapshot(const TierKey& key) const {
   return snapshot;
 }
 
-// Sorted regions lack only the order of their tiers' numbers, and there are far fewer tiers to sort than regions.
+// Sorted regions lack only the order of their sets' numbers, and there are far fewer sets to sort than regions.
 RegionMap::List RegionMap::number_added(std::span<const RegionKey> regions) {
-  std::vector<std::pair<TierNumber, std::span<const RegionKey>>> runs;
+  std::vector<std::pair<SetNumber, std::span<const RegionKey>>> runs;
   for (auto first = regions.begin(); first != regions.end(); first = runs.back().second.end()) {
-    const TierKey key = TierKey::around(*first);
-    const auto is_of_other = [&](const RegionKey& region) { return TierKey::around(region) != key; };
+    const RegionSetKey key = RegionSetKey::around(*first);
+    const auto is_of_other = [&](const RegionKey& region) { return RegionSetKey::around(region) != key; };
     runs.emplace_back(number_of(key), std::span(first, std::find_if(first, regions.end(), is_of_other)));
   }
   std::ranges::sort(runs, {}, [](const auto& run) { return run.first; });
@@ -167,40 +167,40 @@ RegionMap::List RegionMap::number_added(std::span<const RegionKey> regions) {
 RegionMap::List RegionMap::number_removed(std::span<const RegionKey> regions) const {
   List entries;
   for (const RegionKey& region : regions) {
-    const auto number = numbers_.find(TierKey::around(region));
+    const auto number = numbers_.find(RegionSetKey::around(region));
     if (number != numbers_.end()) entries.push_back(entry_of(number->second, region.corner));
   }
   return as_set(std::move(entries));
 }
 
-RegionMap::TierNumber RegionMap::number_of(const TierKey& key) {
-  const auto [number, is_new] = numbers_.try_emplace(key, tiers_.size());
+RegionMap::SetNumber RegionMap::number_of(const RegionSetKey& key) {
+  const auto [number, is_new] = numbers_.try_emplace(key, sets_.size());
   if (!is_new) return number->second;
   if (free_numbers_.empty()) {
-    tiers_.emplace_back();
+    sets_.emplace_back();
   } else {
     number->second = free_numbers_.back();
     free_numbers_.pop_back();
   }
-  tiers_[number->second].key = key;
+  sets_[number->second].key = key;
   return number->second;
 }
 
 void RegionMap::note_added(HolderId holder, uint64_t entry) {
-  Tier& tier = tiers_[tier_of(entry)];
-  ++tier.copies;
-  if (tier.index.empty()) return;
-  auto& holders = tier.index[corner_of(entry)];
+  Set& set = sets_[set_of(entry)];
+  ++set.copies;
+  if (set.index.empty()) return;
+  auto& holders = set.index[corner_of(entry)];
   holders.insert(std::ranges::lower_bound(holders, holder, by_rank()), holder);
 }
 
 void RegionMap::note_removed(HolderId holder, uint64_t entry) {
-  Tier& tier = tiers_[tier_of(entry)];
-  if (--tier.copies == 0) {
-    numbers_.erase(std::exchange(tier, {}).key);
-    free_numbers_.push_back(tier_of(entry));
-  } else if (!tier.index.empty()) {
-    auto& holders = tier.index.at(corner_of(entry));
+  Set& set = sets_[set_of(entry)];
+  if (--set.copies == 0) {
+    numbers_.erase(std::exchange(set, {}).key);
+    free_numbers_.push_back(set_of(entry));
+  } else if (!set.index.empty()) {
+    auto& holders = set.index.at(corner_of(entry));
     holders.erase(std::ranges::lower_bound(holders, holder, by_rank()));
   }
 }

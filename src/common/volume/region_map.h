@@ -13,38 +13,38 @@
 namespace dlvr {
 
 // One timestep's regions with one finest level.
-struct TierKey {
-  static TierKey around(const RegionKey& region) { return {region.of, region.finest, region.content}; }
+struct RegionSetKey {
+  static RegionSetKey around(const RegionKey& region) { return {region.of, region.finest, region.content}; }
   RegionKey region(BlockId corner) const { return {of, finest, corner, content}; }
-  friend size_t hash_value(const TierKey& key) {
+  friend size_t hash_value(const RegionSetKey& key) {
     return key.of.dataset + key.content + scramble(uint64_t{key.of.timestep} * kLevels + key.finest);
   }
 
   TimestepKey of;
   Level finest = 1;
   Fingerprint content = 0;
-  auto operator<=>(const TierKey&) const = default;
+  auto operator<=>(const RegionSetKey&) const = default;
 };
 
 // Who has which regions, as the holders have announced. It keeps one sorted list for each holder, so a holder's coming
-// and going touches no other's. Only the tiers that holders() has lately been asked about are indexed by
+// and going touches no other's. Only the sets that holders() has lately been asked about are indexed by
 // region too.
 class RegionMap {
-  using TierNumber = uint32_t;
-  using List = std::vector<uint64_t>;  // A tier's number and a corner, in 32 bits each. Sorted.
+  using SetNumber = uint32_t;
+  using List = std::vector<uint64_t>;  // A set's number and a corner, in 32 bits each. Sorted.
 
  public:
   using Holders = boost::container::small_vector<HolderId, 128>;
 
-  // One tier's copies at one moment, absent holders' included. It may go to another thread.
-  class TierSnapshot {
+  // One set's copies at one moment, absent holders' included. It may go to another thread.
+  class SetSnapshot {
    public:
     // Corners and their holders, in order of holder. It searches every holder's list.
     std::vector<std::pair<BlockId, HolderId>> copies() const;
 
    private:
     friend class RegionMap;
-    TierNumber number_ = 0;
+    SetNumber number_ = 0;
     std::vector<std::shared_ptr<List>> lists_;
   };
 
@@ -58,13 +58,13 @@ class RegionMap {
 
   // For these, a holder keeps its regions until it has announced otherwise.
   bool has_heard(HolderId holder) const { return holder < lists_.size() && lists_[holder]; }
-  std::vector<TierKey> tiers() const;
-  size_t count_copies(const TierKey& key) const;
-  TierSnapshot snapshot(const TierKey& key) const;
+  std::vector<RegionSetKey> sets() const;
+  size_t count_copies(const RegionSetKey& key) const;
+  SetSnapshot snapshot(const RegionSetKey& key) const;
 
  private:
-  struct Tier {
-    TierKey key;
+  struct Set {
+    RegionSetKey key;
     size_t copies = 0;
     uint64_t last_question = 0;
     // By corner, and then by rank. Empty until it is asked for.
@@ -76,8 +76,8 @@ class RegionMap {
   }
   List number_added(std::span<const RegionKey> regions);
   List number_removed(std::span<const RegionKey> regions) const;
-  TierNumber number_of(const TierKey& key);
-  void make_room_to_index(const Tier& wanted);
+  SetNumber number_of(const RegionSetKey& key);
+  void make_room_to_index(const Set& wanted);
   void note_added(HolderId holder, uint64_t entry);
   void note_removed(HolderId holder, uint64_t entry);
 
@@ -86,9 +86,9 @@ class RegionMap {
   std::vector<uint32_t> ranks_;               // By holder: how many were heard before it.
   uint32_t heard_ = 0;
   uint64_t questions_ = 0;
-  boost::unordered_flat_map<TierKey, TierNumber> numbers_;  // Of the tiers that have a copy.
-  std::deque<Tier> tiers_;                                  // By number.
-  std::vector<TierNumber> free_numbers_;
+  boost::unordered_flat_map<RegionSetKey, SetNumber> numbers_;  // Of the sets that have a copy.
+  std::deque<Set> sets_;                                        // By number.
+  std::vector<SetNumber> free_numbers_;
 };
 
 }  // namespace dlvr

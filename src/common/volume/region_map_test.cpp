@@ -17,17 +17,17 @@ using testing::UnorderedElementsAreArray;
 using Keys = std::vector<RegionKey>;
 
 constexpr RegionKey kFirst{{1, 0}, 2, 0}, kSecond{{1, 0}, 2, 8};
-constexpr TierKey kTier{{1, 0}, 2};
+constexpr RegionSetKey kSet{{1, 0}, 2};
 
 TEST(RegionMap, CountsEachCopyOnce) {
   RegionMap map;
   map.announce(4, Keys{kFirst, kSecond}, {});
   map.announce(5, Keys{kFirst, kFirst}, Keys{kSecond});
   EXPECT_THAT(map.holders(kFirst), ElementsAre(4, 5));
-  EXPECT_EQ(map.count_copies(kTier), 3);
+  EXPECT_EQ(map.count_copies(kSet), 3);
   map.announce(4, {}, Keys{kFirst, kSecond});
   map.announce(5, {}, Keys{kFirst});
-  EXPECT_THAT(map.tiers(), IsEmpty());
+  EXPECT_THAT(map.sets(), IsEmpty());
 }
 
 TEST(RegionMap, ItsMemoryLevelsOffWhileTimestepsAreViewedInTurn) {
@@ -64,23 +64,23 @@ TEST(RegionMap, CountsAnAbsentHoldersRegionsUntilItHasListedThemButOffersNone) {
   RegionMap map;
   map.announce(4, Keys{kFirst}, {});
   map.expect_everything(4);
-  EXPECT_THAT(map.snapshot(kTier).copies(), ElementsAre(Pair(kFirst.corner, 4)));
+  EXPECT_THAT(map.snapshot(kSet).copies(), ElementsAre(Pair(kFirst.corner, 4)));
   EXPECT_THAT(map.holders(kFirst), IsEmpty());
   map.announce(4, Keys{kSecond}, {});
-  EXPECT_THAT(map.snapshot(kTier).copies(), ElementsAre(Pair(kSecond.corner, 4)));
+  EXPECT_THAT(map.snapshot(kSet).copies(), ElementsAre(Pair(kSecond.corner, 4)));
   EXPECT_THAT(map.holders(kFirst), IsEmpty());
   map.announce(4, Keys{kFirst}, {});
   EXPECT_THAT(map.holders(kSecond), ElementsAre(4));
 }
 
-TEST(RegionMap, ASnapshotStaysAsItWasWhenAnotherTierTakesItsTiersPlace) {
+TEST(RegionMap, ASnapshotStaysAsItWasWhenAnotherSetTakesItsSetsPlace) {
   RegionMap map;
   map.announce(4, Keys{kFirst}, {});
-  const RegionMap::TierSnapshot snapshot = map.snapshot(kTier);
+  const RegionMap::SetSnapshot snapshot = map.snapshot(kSet);
   map.announce(4, {}, Keys{kFirst});
   map.announce(4, Keys{{{2, 0}, 1, 5}}, {});
   EXPECT_THAT(snapshot.copies(), ElementsAre(Pair(kFirst.corner, 4)));
-  EXPECT_THAT(map.snapshot(kTier).copies(), IsEmpty());
+  EXPECT_THAT(map.snapshot(kSet).copies(), IsEmpty());
 }
 
 TEST(RegionMap, AgreesWithPlainSets) {
@@ -113,19 +113,19 @@ TEST(RegionMap, AgreesWithPlainSets) {
     const RegionKey asked = any_region();
     std::vector<HolderId> holders;
     std::vector<std::pair<BlockId, HolderId>> copies;
-    std::set<TierKey> tiers;
+    std::set<RegionSetKey> sets;
     for (const auto& [id, regions] : held) {
       if (regions.contains(asked) && !absent.contains(id)) holders.push_back(id);
       for (const RegionKey& region : regions) {
-        tiers.insert(TierKey::around(region));
-        if (TierKey::around(region) == TierKey::around(asked)) copies.emplace_back(region.corner, id);
+        sets.insert(RegionSetKey::around(region));
+        if (RegionSetKey::around(region) == RegionSetKey::around(asked)) copies.emplace_back(region.corner, id);
       }
     }
     ASSERT_EQ(map.has_heard(holder), held.contains(holder));
     ASSERT_THAT(map.holders(asked), UnorderedElementsAreArray(holders));
-    ASSERT_EQ(map.snapshot(TierKey::around(asked)).copies(), copies);
-    ASSERT_EQ(map.count_copies(TierKey::around(asked)), copies.size());
-    ASSERT_THAT(map.tiers(), UnorderedElementsAreArray(tiers));
+    ASSERT_EQ(map.snapshot(RegionSetKey::around(asked)).copies(), copies);
+    ASSERT_EQ(map.count_copies(RegionSetKey::around(asked)), copies.size());
+    ASSERT_THAT(map.sets(), UnorderedElementsAreArray(sets));
   }
 }
 

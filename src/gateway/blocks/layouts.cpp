@@ -2,7 +2,7 @@
 
 #include "catalog/records/families.h"
 #include "catalog/records/keys.h"
-#include "gateway/placement/region_tiers.h"
+#include "gateway/placement/region_sets.h"
 
 namespace dlvr {
 namespace {

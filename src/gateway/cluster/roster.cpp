@@ -10,7 +10,7 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/evidence.pb.h"
 #include "common/protocol/net.pb.h"
-#include "gateway/placement/region_tiers.h"
+#include "gateway/placement/region_sets.h"
 
 namespace dlvr {
 namespace {

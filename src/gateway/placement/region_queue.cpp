@@ -14,8 +14,8 @@ constexpr int kMostReceiving = 2, kMostSending = 2;
 
 void RegionQueue::add(const RegionKey& region, std::vector<HolderId> sources, std::vector<HolderId> targets) {
   if (targets.empty()) return;
-  std::list<Entry>& tier = entries_[region.finest];
-  by_region_[region] = tier.insert(tier.end(), {region, std::move(sources), std::move(targets)});
+  std::list<Entry>& set = entries_[region.finest];
+  by_region_[region] = set.insert(set.end(), {region, std::move(sources), std::move(targets)});
 }
 
 std::vector<RegionOrder> RegionQueue::start() {
@@ -64,20 +64,20 @@ void RegionQueue::finish(const RegionOrder& order, bool made) {
 
 void RegionQueue::cancel_waiting() {
   std::erase_if(by_region_, [](const auto& place) { return place.second->running == 0; });
-  for (std::list<Entry>& tier : entries_) {
-    tier.remove_if([](const Entry& entry) { return entry.running == 0; });
-    for (Entry& entry : tier) entry.waiting.clear();
+  for (std::list<Entry>& set : entries_) {
+    set.remove_if([](const Entry& entry) { return entry.running == 0; });
+    for (Entry& entry : set) entry.waiting.clear();
   }
 }
 
-bool RegionQueue::has_tier(const TimestepKey& of, Level finest) const {
+bool RegionQueue::has_set(const TimestepKey& of, Level finest) const {
   const auto first = by_region_.lower_bound({of, finest});
   return first != by_region_.end() && first->first.of == of && first->first.finest == finest;
 }
 
 size_t RegionQueue::regions(Level finest) const {
   size_t count = 0;
-  for (const std::list<Entry>& tier : entries_ | std::views::drop(finest)) count += tier.size();
+  for (const std::list<Entry>& set : entries_ | std::views::drop(finest)) count += set.size();
   return count;
 }
 

@@ -18,7 +18,7 @@ struct RegionOrder {
 };
 
 // A region is built once, and then every holder that has it passes it on, so its copies spread as a tree. Coarser
-// tiers go first, and no holder has more than a few orders at a time.
+// sets go first, and no holder has more than a few orders at a time.
 class RegionQueue {
  public:
   // `sources` have the region already. It must not be queued.
@@ -33,8 +33,8 @@ class RegionQueue {
   // Forgets the orders that have not begun.
   void cancel_waiting();
 
-  bool has_tier(const TimestepKey& of, Level finest) const;
-  // Those of this tier and of the coarser ones.
+  bool has_set(const TimestepKey& of, Level finest) const;
+  // Those of this set and of the coarser ones.
   size_t regions(Level finest = 1) const;
 
  private:

@@ -27,7 +27,7 @@ TEST(RegionQueue, BuildsOnceAndSpreadsAsATree) {
   }
   EXPECT_EQ(waves, (std::vector<size_t>{1, 2, 6, 18, 13}));
   EXPECT_EQ(have.size(), 40);
-  EXPECT_FALSE(queue.has_tier({1, 0}, 3));
+  EXPECT_FALSE(queue.has_set({1, 0}, 3));
 }
 
 TEST(RegionQueue, GivesAHolderTwoOrdersAtATimeCoarsestFirst) {
@@ -53,12 +53,12 @@ TEST(RegionQueue, BuildsAgainWhenItsOnlySourceFailsButGivesUpAfterAFailedBuild) 
   EXPECT_EQ(queue.regions(), 0);
 }
 
-TEST(RegionQueue, KnowsItsTiersAndWhatGoesBeforeEach) {
+TEST(RegionQueue, KnowsItsSetsAndWhatGoesBeforeEach) {
   RegionQueue queue;
   for (const RegionKey& key : {region(1, 4), region(1, 8), region(3, 16)}) queue.add(key, {}, {7});
-  EXPECT_TRUE(queue.has_tier({1, 0}, 1));
-  EXPECT_FALSE(queue.has_tier({1, 0}, 2));
-  EXPECT_FALSE(queue.has_tier({0, 0}, 1));
+  EXPECT_TRUE(queue.has_set({1, 0}, 1));
+  EXPECT_FALSE(queue.has_set({1, 0}, 2));
+  EXPECT_FALSE(queue.has_set({0, 0}, 1));
   EXPECT_EQ(queue.regions(1), 3);
   EXPECT_EQ(queue.regions(2), 1);
 }

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTick = 200ms;
 constexpr Duration kReviewPeriod = 2s;
-constexpr int kMostDoublings = 5;  // Of that period, for a tier that cannot be completed.
+constexpr int kMostDoublings = 5;  // Of that period, for a set that cannot be completed.
 
 // Frames under way may still ask for a copy that has become surplus, and would take its absence for a failure.
 constexpr Duration kSurplusNotice = 15s;
@@ -21,8 +21,8 @@ constexpr Duration kSurplusNotice = 15s;
 // Bound the work on the event loop, which frames share.
 constexpr size_t kRegionsPerTick = 2000, kDropsPerTick = 2000, kMostQueuedRegions = 4096;
 
-TierKey key_of(const BlockTable& block_table, const RegionTier& tier) {
-  return {block_table.key(), tier.finest, block_table.content()};
+RegionSetKey key_of(const BlockTable& block_table, const RegionSet& set) {
+  return {block_table.key(), set.finest, block_table.content()};
 }
 
 // A holder refuses regions once it is nine tenths full, but only after it has fetched them.
@@ -45,15 +45,15 @@ RegionDirector::RegionDirector(Context& context)
 Async<RegionProgress> RegionDirector::progress(BlockTable block_table) {
   const std::vector<RegionHost> present = hosts();
   const size_t takers = std::ranges::count_if(present, &RegionHost::can_take);
-  const std::vector<RegionTier> tiers = tiers_of(block_table);
+  const std::vector<RegionSet> sets = sets_of(block_table);
   RegionProgress progress;
-  for (const RegionTier& tier : tiers) {
-    const size_t copies = std::min<size_t>(tier.copies, takers);
-    progress.wanted += copies * tier.corners.size();
-    if (map_.count_copies(key_of(block_table, tier)) == 0) continue;
-    const RegionMap::TierSnapshot snapshot = map_.snapshot(key_of(block_table, tier));
+  for (const RegionSet& set : sets) {
+    const size_t copies = std::min<size_t>(set.copies, takers);
+    progress.wanted += copies * set.corners.size();
+    if (map_.count_copies(key_of(block_table, set)) == 0) continue;
+    const RegionMap::SetSnapshot snapshot = map_.snapshot(key_of(block_table, set));
     const auto count = [&] {
-      for (const RegionPlacement& placement : present_placements(snapshot, tier.corners, present))
+      for (const RegionPlacement& placement : present_placements(snapshot, set.corners, present))
         progress.built += std::min(copies, placement.have.size());
     };
     co_await run_on(context_.workers, count);
@@ -70,14 +70,14 @@ void RegionDirector::report(ClusterStatus& cluster) {
   for (const auto& [of, block_table] : context_.catalog.replica().block_tables()) {
     if (!block_table.is_complete()) continue;
     block_bytes += kCopies * timestep_bytes(block_table.geometry());
-    for (const RegionTier& tier : tiers_of(block_table)) {
-      const size_t copies = map_.count_copies(key_of(block_table, tier));
+    for (const RegionSet& set : sets_of(block_table)) {
+      const size_t copies = map_.count_copies(key_of(block_table, set));
       status.copies += copies;
-      const size_t wanted = std::min<size_t>(tier.copies, takers) * tier.corners.size();
+      const size_t wanted = std::min<size_t>(set.copies, takers) * set.corners.size();
       status.wanted += wanted;
       by_dataset[of.dataset].built += std::min(copies, wanted);
       by_dataset[of.dataset].wanted += wanted;
-      status.bytes += copies * (tier.bytes / tier.corners.size());
+      status.bytes += copies * (set.bytes / set.corners.size());
     }
   }
   if (block_bytes > 0) status.share_of_block_bytes = status.bytes / block_bytes;
@@ -92,16 +92,16 @@ Async<> RegionDirector::run() {
   while (true) {
     co_await sleep_for(kTick);
     if (context_.directs()) {
-      co_await review_due_tiers();
+      co_await review_due_sets();
     } else {
       orders_.queue().cancel_waiting();
     }
   }
 }
 
-Async<> RegionDirector::review_due_tiers() {
+Async<> RegionDirector::review_due_sets() {
   TimeSlice slice;
-  const std::vector<TierKey> due = due_tiers(Clock::now());
+  const std::vector<RegionSetKey> due = due_sets(Clock::now());
   if (due.empty()) co_return;
   co_await slice.yield_if_spent();
   const std::vector<RegionHost> present = hosts();
@@ -111,55 +111,56 @@ Async<> RegionDirector::review_due_tiers() {
   const bool informed = unheard <= present.size() / 10;
   const Families families(context_.catalog.directory());
   size_t regions = 0, drops = 0;
-  for (const TierKey& key : due) {
+  for (const RegionSetKey& key : due) {
     if (regions >= kRegionsPerTick) break;
-    if (orders_.queue().has_tier(key.of, key.finest)) continue;
-    const RegionTier* tier = wanted(key);
+    if (orders_.queue().has_set(key.of, key.finest)) continue;
+    const RegionSet* set = wanted(key);
     const bool queue_is_full = orders_.queue().regions(key.finest) >= kMostQueuedRegions;
-    if (!tier) {
+    if (!set) {
       if (drops >= kDropsPerTick) continue;
       drops += map_.count_copies(key);
       co_await discard(key);
     } else if (!queue_is_full && (informed || reviews_[key].tries > 0 || map_.count_copies(key) == 0)) {
-      regions += tier->corners.size();
-      co_await review(key, *tier, present, families);
+      regions += set->corners.size();
+      co_await review(key, *set, present, families);
     }
   }
 }
 
-Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts, const Families& families) {
-  const double region_bytes = static_cast<double>(tier.bytes) / tier.corners.size();
+Async<> RegionDirector::review(RegionSetKey key, RegionSet set, std::vector<RegionHost> hosts,
+                               const Families& families) {
+  const double region_bytes = static_cast<double>(set.bytes) / set.corners.size();
   for (RegionHost& host : hosts) {
     const auto member = context_.roster.members().find(host.id);
     if (member != context_.roster.members().end()) host.room = spare_bytes(member->second) / region_bytes;
   }
   std::vector<RegionPlacement> placements;
-  const RegionMap::TierSnapshot snapshot = map_.snapshot(key);
+  const RegionMap::SetSnapshot snapshot = map_.snapshot(key);
   const BlockTable* lead = families.lead_of(key.of, context_.catalog.replica());
-  const auto followed = lead ? std::optional(map_.snapshot(key_of(*lead, tier))) : std::nullopt;
+  const auto followed = lead ? std::optional(map_.snapshot(key_of(*lead, set))) : std::nullopt;
   const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
   const bool is_calm = context_.catalog.directory().repair.copies_to_make() == 0;
   const int moves = is_calm ? static_cast<int>(hosts.size()) - static_cast<int>(orders_.queue().regions()) : 0;
   size_t missing = 0;
   std::vector<std::pair<BlockId, HolderId>> surplus;
   const auto place = [&] {
-    placements = present_placements(snapshot, tier.corners, hosts);
+    placements = present_placements(snapshot, set.corners, hosts);
     if (followed) {
-      follow_regions(placements, present_placements(*followed, tier.corners, hosts), tier.copies, hosts);
+      follow_regions(placements, present_placements(*followed, set.corners, hosts), set.copies, hosts);
     } else {
-      place_regions(placements, tier.copies, hosts, salt);
+      place_regions(placements, set.copies, hosts, salt);
     }
     for (size_t n = 0; n < placements.size(); ++n) {
       missing += placements[n].add.size();
-      for (const HolderId holder : placements[n].drop) surplus.emplace_back(tier.corners[n], holder);
+      for (const HolderId holder : placements[n].drop) surplus.emplace_back(set.corners[n], holder);
     }
     std::ranges::sort(surplus, {}, [](const auto& copy) { return copy.second; });
     if (missing == 0 && surplus.empty() && !followed) share_out_regions(placements, hosts, moves);
   };
   co_await run_on(context_.workers, place);
 
-  // The links go to lost blocks first, while a tier that was whole still has half of its copies.
-  const bool can_wait = missing > 0 && reviews_[key].was_whole && 2 * missing < tier.copies * tier.corners.size();
+  // The links go to lost blocks first, while a set that was whole still has half of its copies.
+  const bool can_wait = missing > 0 && reviews_[key].was_whole && 2 * missing < set.copies * set.corners.size();
   if (can_wait && context_.catalog.directory().repair.blocks_short() > 0 && (!is_calm || !reviews_[key].is_put_off)) {
     reviews_[key].is_put_off = true;
     reviews_[key].due = Clock::now() + kReviewPeriod;
@@ -171,7 +172,7 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
     RegionPlacement& placement = placements[n];
     if (placement.add.empty()) continue;
     std::erase_if(placement.have, [&](HolderId id) { return !context_.node.fleet().is_live(id); });
-    orders_.queue().add(key.region(tier.corners[n]), std::move(placement.have), std::move(placement.add));
+    orders_.queue().add(key.region(set.corners[n]), std::move(placement.have), std::move(placement.add));
     co_await slice.yield_if_spent();
   }
   orders_.dispatch();
@@ -188,9 +189,9 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
 }
 
 // Needs no word from the catalog: at worst a stale replica costs regions, which are made again.
-Async<> RegionDirector::discard(TierKey key) {
+Async<> RegionDirector::discard(RegionSetKey key) {
   reviews_[key].due = Clock::now() + kReviewPeriod;
-  const RegionMap::TierSnapshot snapshot = map_.snapshot(key);
+  const RegionMap::SetSnapshot snapshot = map_.snapshot(key);
   const auto list = [&] { return snapshot.copies(); };
   auto copies = co_await run_on(context_.workers, list);
   co_await orders_.drop(key, std::move(copies), Duration());
@@ -202,25 +203,25 @@ void RegionDirector::note_failure(const RegionOrder& order, const Fault& fault) 
     avoided_until_[order.target] = Clock::now() + (fault.reason == "disk_full" ? 60s : 5s);
 }
 
-const std::vector<RegionTier>& RegionDirector::tiers_of(const BlockTable& block_table) {
+const std::vector<RegionSet>& RegionDirector::sets_of(const BlockTable& block_table) {
   const DatasetId dataset = block_table.key().dataset;
-  if (!tiers_.contains(dataset)) tiers_[dataset] = region_tiers(block_table.geometry(), copies_);
-  return tiers_[dataset];
+  if (!sets_.contains(dataset)) sets_[dataset] = region_sets(block_table.geometry(), copies_);
+  return sets_[dataset];
 }
 
 // Those that should exist, and those that do. New ones come first, the coarsest before the others.
-std::vector<TierKey> RegionDirector::due_tiers(Time now) {
+std::vector<RegionSetKey> RegionDirector::due_sets(Time now) {
   const Replica& replica = context_.catalog.replica();
-  std::erase_if(tiers_, [&](const auto& entry) { return !context_.catalog.directory().find(entry.first); });
-  std::map<TierKey, Review> former = std::exchange(reviews_, {});
-  const auto keep = [&](const TierKey& key) {
+  std::erase_if(sets_, [&](const auto& entry) { return !context_.catalog.directory().find(entry.first); });
+  std::map<RegionSetKey, Review> former = std::exchange(reviews_, {});
+  const auto keep = [&](const RegionSetKey& key) {
     if (!reviews_.insert(former.extract(key)).inserted) reviews_.try_emplace(key);
   };
   for (const auto& [of, block_table] : replica.block_tables()) {
     if (!block_table.is_complete()) continue;
-    for (const RegionTier& tier : tiers_of(block_table)) keep(key_of(block_table, tier));
+    for (const RegionSet& set : sets_of(block_table)) keep(key_of(block_table, set));
   }
-  for (const TierKey& key : map_.tiers()) {
+  for (const RegionSetKey& key : map_.sets()) {
     if (reviews_.contains(key)) continue;
     // Those of a timestep that the catalog has forgotten stay, for `dlvr recover`.
     const BlockTable* block_table = replica.find(key.of);
@@ -228,7 +229,7 @@ std::vector<TierKey> RegionDirector::due_tiers(Time now) {
     if (is_whole || replica.directory().deleted.contains(key.of.dataset)) keep(key);
   }
 
-  std::vector<std::tuple<Time, int, TierKey>> due;
+  std::vector<std::tuple<Time, int, RegionSetKey>> due;
   for (const auto& [key, review] : reviews_) {
     if (review.due <= now) due.emplace_back(review.due, -key.finest, key);
   }
@@ -237,12 +238,12 @@ std::vector<TierKey> RegionDirector::due_tiers(Time now) {
   return {keys.begin(), keys.end()};
 }
 
-const RegionTier* RegionDirector::wanted(const TierKey& key) {
+const RegionSet* RegionDirector::wanted(const RegionSetKey& key) {
   const BlockTable* block_table = context_.catalog.replica().find(key.of);
   if (!block_table || !block_table->is_complete() || block_table->content() != key.content) return nullptr;
-  const std::vector<RegionTier>& tiers = tiers_of(*block_table);
-  const auto tier = std::ranges::find(tiers, key.finest, &RegionTier::finest);
-  return tier == tiers.end() ? nullptr : &*tier;
+  const std::vector<RegionSet>& sets = sets_of(*block_table);
+  const auto set = std::ranges::find(sets, key.finest, &RegionSet::finest);
+  return set == sets.end() ? nullptr : &*set;
 }
 
 // In order of id: those whose copies count, which an absent holder's do for its grace period.

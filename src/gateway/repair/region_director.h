@@ -4,7 +4,7 @@
 #include "common/protocol/admin.h"
 #include "gateway/placement/region_map.h"
 #include "gateway/placement/region_plan.h"
-#include "gateway/placement/region_tiers.h"
+#include "gateway/placement/region_sets.h"
 #include "gateway/repair/region_orders.h"
 
 namespace dlvr {
@@ -34,22 +34,22 @@ class RegionDirector {
   };
 
   Async<> run();
-  Async<> review_due_tiers();
-  Async<> review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts, const Families& families);
-  Async<> discard(TierKey key);
+  Async<> review_due_sets();
+  Async<> review(RegionSetKey key, RegionSet set, std::vector<RegionHost> hosts, const Families& families);
+  Async<> discard(RegionSetKey key);
   void note_failure(const RegionOrder& order, const Fault& fault);
 
-  const std::vector<RegionTier>& tiers_of(const BlockTable& block_table);
-  std::vector<TierKey> due_tiers(Time now);
-  const RegionTier* wanted(const TierKey& key);
+  const std::vector<RegionSet>& sets_of(const BlockTable& block_table);
+  std::vector<RegionSetKey> due_sets(Time now);
+  const RegionSet* wanted(const RegionSetKey& key);
   std::vector<RegionHost> hosts() const;
 
   Context& context_;
   const RegionCopies copies_;
   const RegionMap& map_;
   RegionOrders orders_;
-  std::map<DatasetId, std::vector<RegionTier>> tiers_;
-  std::map<TierKey, Review> reviews_;
+  std::map<DatasetId, std::vector<RegionSet>> sets_;
+  std::map<RegionSetKey, Review> reviews_;
   std::map<HolderId, Time> avoided_until_;
 };
 

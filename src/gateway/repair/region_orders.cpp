@@ -54,14 +54,14 @@ Async<> RegionOrders::keep_dispatching() {
   }
 }
 
-Async<> RegionOrders::drop(TierKey tier, std::vector<std::pair<BlockId, HolderId>> copies, Duration notice) {
+Async<> RegionOrders::drop(RegionSetKey set, std::vector<std::pair<BlockId, HolderId>> copies, Duration notice) {
   TimeSlice slice;
   for (auto copy = copies.begin(); copy != copies.end();) {
     const HolderId holder = copy->second;
     wire::DropData request;
     request.set_notice_s(to_seconds(notice));
     for (; copy != copies.end() && copy->second == holder; ++copy)
-      *request.add_regions() = to_wire(tier.region(copy->first));
+      *request.add_regions() = to_wire(set.region(copy->first));
     if (context_.node.fleet().is_live(holder)) spawn(context_.node.loop(), send_drop(holder, std::move(request)));
     co_await slice.yield_if_spent();
   }

@@ -17,7 +17,7 @@ class RegionOrders {
   void dispatch();
 
   // Each holder stops offering its copies at once, and deletes them after `notice`. They must be in order of holder.
-  Async<> drop(TierKey tier, std::vector<std::pair<BlockId, HolderId>> copies, Duration notice);
+  Async<> drop(RegionSetKey set, std::vector<std::pair<BlockId, HolderId>> copies, Duration notice);
 
  private:
   Async<> keep_dispatching();

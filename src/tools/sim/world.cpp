@@ -4,7 +4,7 @@
 
 #include "gateway/placement/placement.h"
 #include "gateway/placement/region_plan.h"
-#include "gateway/placement/region_tiers.h"
+#include "gateway/placement/region_sets.h"
 #include "tools/sim/summaries.h"
 
 namespace dlvr {
@@ -48,13 +48,12 @@ void SimWorld::add_regions(const TimestepFacts& facts) {
   for (const SimMachine& machine : machines) {
     hosts.push_back({static_cast<HolderId>(hosts.size()), machine.group, 1 / machine.slowdown, true});
   }
-  for (const RegionTier& tier : region_tiers(geometry, parse_region_copies(scenario.region_copies))) {
-    std::vector<RegionPlacement> placements(tier.corners.size());
-    place_regions(placements, tier.copies, hosts, facts.key.timestep * kLevels + tier.finest);
+  for (const RegionSet& set : region_sets(geometry, parse_region_copies(scenario.region_copies))) {
+    std::vector<RegionPlacement> placements(set.corners.size());
+    place_regions(placements, set.copies, hosts, facts.key.timestep * kLevels + set.finest);
     for (size_t n = 0; n < placements.size(); ++n) {
       for (const HolderId holder : placements[n].add) {
-        region_copies_.emplace(holder,
-                               machines[holder].regions.emplace_back(facts.region(tier.finest, tier.corners[n])));
+        region_copies_.emplace(holder, machines[holder].regions.emplace_back(facts.region(set.finest, set.corners[n])));
       }
     }
   }

@@ -19,16 +19,16 @@ RegionCopies parse_region_copies(const std::string& text);
 constexpr double kRegionAllowance = 0.25;
 
 // All of a timestep's regions with one finest level.
-struct RegionTier {
+struct RegionSet {
   Level finest = 1;
   int copies = 0;
   std::vector<BlockId> corners;
   uint64_t bytes = 0;  // Of one copy of them all.
 };
 
-// Coarsest first. Leaves out a tier whose regions would be no larger than those of the one below, and lowers the
-// counts, finest tier first, until they fit the allowance.
-std::vector<RegionTier> region_tiers(const Geometry& geometry, const RegionCopies& wanted);
+// Coarsest first. Leaves out a set whose regions would be no larger than those of the one below, and lowers the
+// counts, finest set first, until they fit the allowance.
+std::vector<RegionSet> region_sets(const Geometry& geometry, const RegionCopies& wanted);
 
 // The bytes of one copy of every block.
 uint64_t timestep_bytes(const Geometry& geometry);

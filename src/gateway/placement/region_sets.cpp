@@ -1,4 +1,4 @@
-#include "gateway/placement/region_tiers.h"
+#include "gateway/placement/region_sets.h"
 
 #include <cstdio>
 
@@ -45,28 +45,28 @@ uint64_t timestep_bytes(const Geometry& geometry) {
   return bytes;
 }
 
-std::vector<RegionTier> region_tiers(const Geometry& geometry, const RegionCopies& wanted) {
-  std::vector<RegionTier> tiers;
+std::vector<RegionSet> region_sets(const Geometry& geometry, const RegionCopies& wanted) {
+  std::vector<RegionSet> sets;
   IndexBox below = IndexBox::of({0, 0, 0});
   for (Level finest = 1; finest < kLevels; ++finest) {
     const int edge = region_edge(geometry.block, finest);
     const IndexBox first = geometry.cell_around({0, 0, 0}, edge);
     if (wanted[finest] == 0 || first == below) continue;
     below = first;
-    RegionTier& tier = tiers.emplace_back(RegionTier{.finest = finest, .copies = wanted[finest]});
+    RegionSet& set = sets.emplace_back(RegionSet{.finest = finest, .copies = wanted[finest]});
     for_each_cell(geometry, edge, [&](const IndexBox& blocks) {
-      tier.corners.push_back(geometry.block_id(blocks.low));
-      tier.bytes += stored_bytes(geometry, blocks, finest);
+      set.corners.push_back(geometry.block_id(blocks.low));
+      set.bytes += stored_bytes(geometry, blocks, finest);
     });
   }
-  std::ranges::reverse(tiers);
+  std::ranges::reverse(sets);
   auto allowed_bytes = static_cast<uint64_t>(kRegionAllowance * kCopies * timestep_bytes(geometry));
-  for (RegionTier& tier : tiers) {
-    tier.copies = static_cast<int>(std::min<uint64_t>(tier.copies, allowed_bytes / tier.bytes));
-    allowed_bytes -= tier.copies * tier.bytes;
+  for (RegionSet& set : sets) {
+    set.copies = static_cast<int>(std::min<uint64_t>(set.copies, allowed_bytes / set.bytes));
+    allowed_bytes -= set.copies * set.bytes;
   }
-  std::erase_if(tiers, [](const RegionTier& tier) { return tier.copies == 0; });
-  return tiers;
+  std::erase_if(sets, [](const RegionSet& set) { return set.copies == 0; });
+  return sets;
 }
 
 }  // namespace dlvr

@@ -1,4 +1,4 @@
-#include "gateway/placement/region_tiers.h"
+#include "gateway/placement/region_sets.h"
 
 #include <gmock/gmock.h>
 
@@ -15,13 +15,13 @@ constexpr RegionCopies kDefault{0, 4, 10, 40};
 
 std::vector<std::tuple<int, int, size_t>> outline(const Geometry& geometry, const RegionCopies& copies = kDefault) {
   std::vector<std::tuple<int, int, size_t>> rows;
-  for (const RegionTier& tier : region_tiers(geometry, copies)) {
-    rows.emplace_back(tier.finest, tier.copies, tier.corners.size());
+  for (const RegionSet& set : region_sets(geometry, copies)) {
+    rows.emplace_back(set.finest, set.copies, set.corners.size());
   }
   return rows;
 }
 
-TEST(RegionTiers, FollowTheGrid) {
+TEST(RegionSets, FollowTheGrid) {
   using Row = std::tuple<int, int, size_t>;
   EXPECT_THAT(outline({{1024, 1024, 1024}, 32}), ElementsAre(Row{3, 40, 8}, Row{2, 10, 64}, Row{1, 4, 512}));
   EXPECT_THAT(outline({{8192, 8192, 8192}, 256}), ElementsAre(Row{3, 40, 64}, Row{2, 10, 512}, Row{1, 4, 4096}));
@@ -30,12 +30,12 @@ TEST(RegionTiers, FollowTheGrid) {
   EXPECT_THAT(outline({{1024, 1024, 1024}, 32}, {}), IsEmpty());
 }
 
-TEST(RegionTiers, FitTheAllowance) {
+TEST(RegionSets, FitTheAllowance) {
   for (const Geometry& geometry : {Geometry{{1024, 1024, 1024}, 32}, Geometry{{2048, 2048, 1}, 64},
                                    Geometry{{4000, 3, 3}, 16}, Geometry{{999, 777, 555}, 256}}) {
     for (const RegionCopies& copies : {kDefault, RegionCopies{0, 100, 100, 100}}) {
       double bytes = 0;
-      for (const RegionTier& tier : region_tiers(geometry, copies)) bytes += tier.copies * tier.bytes;
+      for (const RegionSet& set : region_sets(geometry, copies)) bytes += set.copies * set.bytes;
       EXPECT_GT(bytes, 0);
       EXPECT_LE(bytes, 0.25 * 3 * timestep_bytes(geometry));
     }
