@@ -38,8 +38,10 @@ A level that the user names is bound only by the limit on blocks, which is now c
 Bare corners stay in `code_length`. Reading them in the new default would have turned an existing script's box into one voxel, in silence.
 
 **Cosmological lengths** had three options. Proper ones keep an integral right, but no two outputs share a grid. Comoving ones load a series, but a single output's mass is wrong by a³. A dataset with a spacing for each timestep would be right, but touches every
-reduction and frame. So one output is proper, and a series is comoving, labelled so, with a warning. That is the one default here whose integral needs a factor: at a = 0.1 it was 1,000 times the mass.
-The warning is seen only by whoever loads the series, so every integral now comes with its units. Comoving densities by default would make it a mass, but then one output and a series would have different values. They are one option away, and the manual leads with that.
+reduction and frame. So one output is proper.
+At first a series became comoving by itself, with a warning, and kept its proper values. At a = 0.1 its integral was 1,000 times the mass, and only whoever loaded it saw the warning. Printing each integral's units did not make that number right.
+Comoving densities by default would have made it a mass, but then one output and a series would have different values, and a temperature's projection would still be over another length. So nothing becomes comoving unasked now: the series is refused, and the message spells out the two units for that field.
+Naming only the comoving length led to the same wrong mass, and so is refused too for any field with a negative power of length. The tests take the cure from the message's text, and compare the integrals with yt's.
 
 **Extensive fields.** Units alone do not tell: `kT` is an energy and the Jeans mass a mass, and neither grows with a cell. Inputs alone do not either, since a mass over a volume uses the volume.
 Both together are taken as proof, and one alone as a question. Doubling the volume in yt's field detector was not built: a field with a threshold is all zeros on its made-up data.

@@ -81,20 +81,6 @@ def _on_one_clock(volumes: list[Volume], stated: Json) -> list[Volume]:
     return [it.dated(None, "") if it.may_count_from_own_start else it for it in volumes]
 
 
-def _comoving_if_expanding(volumes: list[Volume], stated: Json) -> list[Volume]:
-    """A dataset has one grid, and the outputs of a cosmological run share only a comoving one."""
-    places = [volume.source.comoving_place for volume in volumes]
-    if not all(places) or "length_units" in stated or all(it.spacing == volumes[0].spacing for it in volumes):
-        return volumes
-    warnings.warn(
-        f"the box expands, so its lengths are saved as comoving ones, in {places[0]['length_units']}. A proper "
-        "density's integral over those is no mass. For one that is, give from_yt comoving units, such as "
-        'units="Msun/Mpccm**3" and length_units="Mpccm".',
-        stacklevel=1,
-    )
-    return [volume.restated(place) for volume, place in zip(volumes, places, strict=True)]
-
-
 def as_volumes(
     timesteps: Sequence[Sliceable | Volume],
     stated: Json,
@@ -111,7 +97,7 @@ def as_volumes(
     if stated.get("origin") is not None:
         place["origin"] = 0, 0, 0  # So that none is looked for. The true one follows, with its units.
     volumes = [(it if isinstance(it, Volume) else Volume(it, **place)).restated(stated) for it in timesteps]
-    volumes = _on_one_clock(_comoving_if_expanding(volumes, stated), stated)
+    volumes = _on_one_clock(volumes, stated)
     volumes = _of_one_date(volumes, stated)
     if "times" not in stated and needs_times:
         _require_clear_times(volumes, earlier_times)

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import re
+
 import numpy as np
 import pytest
 import yt
@@ -10,7 +12,7 @@ from test_yt import NESTED, ONLY_FINEST, in_pieces, mesh
 
 from dlvr import BadVolume, from_yt
 from dlvr.readers import yt_field
-from dlvr.series import as_volumes, describe
+from dlvr.series import as_volumes, describe, describe_appended, require_chosen_grid_fits
 
 DENSITY, MASS = ("gas", "density"), ("gas", "mass")
 CUBE = 1 + np.random.default_rng(2).random((8, 8, 8))
@@ -186,16 +188,64 @@ def test_bare_corners_are_in_code_length_unless_other_units_are_named():
     assert from_yt(run, DENSITY, low=(2, 0, 0), length_units="km").origin == [2, 0, 0]
 
 
-def test_a_cosmological_series_runs_forwards_on_a_comoving_grid(tmp_path):
+def cure_in(refusal):
+    return dict(re.findall(r'(\w+)="([^"]+)"', str(refusal.value)))
+
+
+@pytest.mark.parametrize("field", [DENSITY, ("gas", "kinetic_energy_density"), ("gas", "momentum_density_x")])
+def test_an_expanding_series_is_refused_with_a_cure_that_keeps_its_integrals(tmp_path, field):
     runs = [ramses(tmp_path, number, a) for number, a in enumerate((0.3, 0.1, 0.7), 1)]
-    assert integral(from_yt(runs[0], DENSITY)) == pytest.approx(total(runs[0], MASS).to_value("g"))
-    with pytest.warns(UserWarning, match="comoving"):
-        series = dataset_of(*(from_yt(run, DENSITY) for run in runs))
-    assert series["times"] == pytest.approx([runs[n].current_time.to_value("s") for n in (1, 0, 2)])
-    assert (series["length_units"], series["spacing"]) == ("cmcm", pytest.approx([1.1e25 / 16] * 3))
-    comoving = [from_yt(run, DENSITY, units="Msun/Mpccm**3", length_units="Mpccm") for run in runs]
-    assert dataset_of(*comoving)["length_units"] == "Mpccm"
-    assert list(map(integral, comoving)) == pytest.approx([total(run, MASS).to_value("Msun") for run in runs])
+    with pytest.raises(BadVolume, match="expands") as refusal:
+        dataset_of(*(from_yt(run, field) for run in runs))
+    cured = [from_yt(run, field, **cure_in(refusal)) for run in runs]
+    assert dataset_of(*cured)["times"] == pytest.approx([runs[n].current_time.to_value("s") for n in (1, 0, 2)])
+    for run, volume in zip(runs, cured, strict=True):
+        cells = run.all_data()
+        expected = (cells[field] * cells["index", "cell_volume"]).sum().in_cgs()
+        assert [integral(volume), integral(from_yt(run, field))] == pytest.approx([float(expected)] * 2)
+
+
+def test_an_output_is_not_appended_to_a_box_of_another_size(tmp_path):
+    early, late = ramses(tmp_path, 1, 0.1), ramses(tmp_path, 2, 0.1001)
+
+    def append(**options):
+        volume = from_yt(late, DENSITY, **options)
+        request = describe_appended(as_volumes([volume], {}), None, {})
+        require_chosen_grid_fits(volume, request, dataset_of(from_yt(early, DENSITY, **options)))
+        return volume
+
+    with pytest.raises(BadVolume, match="expands") as refusal:
+        append()
+    assert integral(append(**cure_in(refusal))) == pytest.approx(total(late, MASS).to_value("g"))
+
+
+@pytest.mark.parametrize(
+    "half",
+    [{"length_units": it} for it in ("Mpccm", "cmcm", "kpccm/h", "code_length", "unitary")]
+    + [{"units": "Msun/Mpccm**3"}],
+)
+def test_a_density_and_its_lengths_are_comoving_together(tmp_path, half):
+    run = ramses(tmp_path, 1, 0.1)
+    with pytest.raises(BadVolume, match="Only one of those is comoving") as refusal:
+        from_yt(run, DENSITY, **half)
+    assert integral(from_yt(run, DENSITY, **cure_in(refusal))) == pytest.approx(total(run, MASS).to_value("g"))
+
+
+@pytest.mark.parametrize(("system", "mass"), [("mks", "kg"), ("galactic", "Msun"), ("code", "g")])
+def test_the_cure_for_expansion_is_in_the_runs_own_system(tmp_path, system, mass):
+    runs = [yt.load(ramses(tmp_path, n, a).parameter_filename, unit_system=system) for n, a in ((1, 0.2), (2, 1.0))]
+    with pytest.raises(BadVolume, match="expands") as refusal:
+        dataset_of(*(from_yt(run, DENSITY) for run in runs))
+    for options, unit in (cure_in(refusal), mass), ({"units": "Msun/Mpccm**3", "length_units": "Mpccm"}, "Msun"):
+        dataset_of(*(cured := [from_yt(run, DENSITY, **options) for run in runs]))
+        assert list(map(integral, cured)) == pytest.approx([total(run, MASS).to_value(unit) for run in runs])
+
+
+def test_other_values_stay_proper_on_comoving_lengths(tmp_path):
+    run = ramses(tmp_path, 1, 0.1)
+    for field, units in (("gas", "velocity_x"), None), (DENSITY, "g/cm**3"):
+        volume = from_yt(run, field, units=units, length_units="Mpccm")
+        assert np.array_equal(in_pieces(volume), in_pieces(from_yt(run, field)))
 
 
 @pytest.mark.parametrize("edges", [(-1, 1), (0, 2), (0.3, 2.3)])

@@ -85,8 +85,6 @@ class Described:
     whole_shape: Sequence[int] = ()  # Of the array that its file says it is a piece of.
     holds_means: bool = False  # Of stored numbers, from which the fill values had to be left out beforehand.
     periodic: str = ""  # The axes along which it repeats, such as "xz".
-    # The origin, spacing and length_units that the outputs of a cosmological run share.
-    comoving_place: dict[str, Any] = dataclasses.field(default_factory=dict)
     cure_of_other_grid: str = ""  # If its reader chose its grid, how to have it choose that of the other timesteps.
 
     def __post_init__(self) -> None:

@@ -15,6 +15,7 @@ from ..errors import BadVolume
 from ..metadata import Described
 from ..volume import Volume
 from .pasting import Canvas, Floats
+from .yt_comoving import cure_of_expansion, require_one_frame
 from .yt_mesh import Mesh
 from .yt_particles import deposited, list_of_particles
 from .yt_spherical import spherical_voxels
@@ -26,7 +27,6 @@ if TYPE_CHECKING:
 _USUAL_MOST_VOXELS = 1024**3
 _USUAL_MOST_VOXELS_PER_CELL = 8
 _DEEPEST_LEVEL = 30
-_COMOVING_UNITS = "cmcm"
 
 
 class _EvenGrid:
@@ -194,6 +194,8 @@ def from_yt(
         mesh.in_length_units(1, length_units or mesh.units.length)
     except (UnitConversionError, UnitParseError) as error:
         raise BadVolume(f"{field} cannot be given those units: {error}") from error
+    if mesh.is_cosmological:
+        require_one_frame(source, units, length_units)
     if source.is_of_particles and mesh.has_cells:
         raise list_of_particles(source)
     corners = [None if it is None else mesh.point(it, length_units or "code_length") for it in (low, high)]
@@ -208,12 +210,10 @@ def from_yt(
         grid = _even_grid(source, level, box, extensive, allow_gaps)
         found, place = Described(grid), grid.place_in(length_units or mesh.units.length) | {"axes": "xyz"}
         found.periodic = grid.periodic
-        if mesh.is_cosmological and not length_units:
-            found.comoving_place = grid.place_in(_COMOVING_UNITS)
     found.units, found.time, found.time_units = str(source.units), mesh.time, mesh.units.time
-    found.cure_of_other_grid = (
-        "Give from_yt the same level= or side=, and the same length_units=, for every output."
-    ) + ' A cosmological run needs comoving ones from its first output on, such as "Mpccm".' * mesh.is_cosmological
+    found.cure_of_other_grid = "Give from_yt the same level= or side=, and the same length_units=, for every output."
+    if mesh.is_cosmological:
+        found.cure_of_other_grid += f" {cure_of_expansion(source)}"
     fluid, found.field = source.name
     found.group = "gas" if mesh.dataset.field_info.field_aliases.get(("gas", found.field)) == source.name else fluid
     return Volume(found, **place)
