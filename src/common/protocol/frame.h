@@ -1,12 +1,13 @@
 // A frame as its user sees it: the request, and the manifest that comes with the picture.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "common/base/ids.h"
-#include "common/view/view.h"
+#include "common/view/bits.h"
 
 namespace dlvr {
 
@@ -34,9 +35,17 @@ struct FrameRequest {
   std::string colour_dataset_id;
   // None was named, and the catalog could not be asked whether an earlier one has become ready.
   bool timestep_from_memory = false;
+  bool every_bit = false;  // The final frame is drawn from unrounded voxels.
 
   bool needs_every_ray() const { return every_ray || full_detail; }
+  bool needs_every_bit() const { return every_bit || full_detail; }
+  // Whether its final frame may have fewer bits. No frame of surfaces has.
+  bool may_round() const { return !needs_every_bit() && !view.surfaces; }
 };
+
+// An octant of a block: px + 2 * py + 4 * pz, where each is 1 for the upper half.
+using Part = int8_t;
+constexpr Part kWholeBlock = -1;
 
 enum class EventKind { timeout, failure };
 
@@ -48,6 +57,9 @@ struct Event {
   std::vector<BlockId> blocks;
   std::optional<int> sent_ms;
   int ended_ms = 0;
+  std::vector<Part> parts;  // One for each of `blocks`, or none. kWholeBlock stands for all of a block's listed parts.
+
+  Part part(size_t n) const { return parts.empty() ? kWholeBlock : parts[n]; }
 };
 
 // What kept a final frame from full detail.
@@ -60,20 +72,26 @@ struct Manifest {
   std::optional<int64_t> seq;  // Only on a stream.
   bool final = true;
   std::optional<Size> fewer_rays;
-  // The visible blocks, the most important first.
+  int bits = kEveryBit;
+  // A row for each visible block, or for each visible part of it, the most important first.
   std::vector<BlockId> ids;
+  std::vector<Part> parts;  // May be empty if all blocks are whole.
   std::vector<float> scores;
   std::vector<Level> levels;
   std::vector<Event> events;
   std::optional<LimitedBy> limited_by;
 
   Size rays() const { return fewer_rays.value_or(request.view.pixels()); }
+  Part part(size_t row) const { return parts.empty() ? kWholeBlock : parts[row]; }
+  bool has_full_detail() const {
+    return bits == kEveryBit && rays() == request.view.pixels() && std::ranges::count(levels, 0) == std::ssize(levels);
+  }
 };
 
 // Defined in manifest.cpp.
 std::string_view json_start(bool final);
 std::string json_after_start(const Manifest& manifest);
-// Its three parts, each a run of members.
+// Its three pieces, each a run of members.
 std::string json_of_request(const FrameRequest& request, std::optional<int64_t> seq);
 std::string json_of_picture(const Manifest& manifest);
 std::string json_of_limit(const LimitedBy& by);  // One member of the picture's.

@@ -54,12 +54,19 @@ class ScorePrinter {
   size_t size_ = 0;
 };
 
+// Left out if all blocks are whole.
+void append_parts(std::string& text, std::string_view key, const std::vector<Part>& parts) {
+  if (std::ranges::count(parts, kWholeBlock) == std::ssize(parts)) return;
+  append_list(text += fmt::format(R"(,"{}":)", key), parts, IntegerPrinter());
+}
+
 void append_event(std::string& text, const Event& event) {
   fmt::format_to(std::back_inserter(text),
                  R"({{"kind":"{}","holder":{},"level":{},"sent_ms":{},"ended_ms":{},"blocks":)",
                  event.kind == EventKind::timeout ? "timeout" : "failure", dump(event.holder), int{event.level},
                  event.sent_ms ? std::to_string(*event.sent_ms) : "null", event.ended_ms);
   append_list(text, event.blocks, IntegerPrinter());
+  append_parts(text, "parts", event.parts);
   text += '}';
 }
 
@@ -78,14 +85,23 @@ std::vector<Number> read_numbers(const JsonField& list, double lowest, double hi
   return numbers;
 }
 
+std::vector<Part> read_parts(const std::optional<JsonField>& field, size_t blocks) {
+  if (!field) return {};
+  std::vector<Part> parts = read_numbers<Part>(*field, kWholeBlock, 7);
+  if (parts.size() != blocks) field->refuse("must have a number for each block");
+  return parts;
+}
+
 Event read_event(const JsonField& field) {
   const auto sent_ms = field.find("sent_ms");
+  const auto blocks = read_numbers<BlockId>(field["blocks"], 0, UINT32_MAX);
   return {field["kind"].one_of({"timeout", "failure"}) == 0 ? EventKind::timeout : EventKind::failure,
           field["holder"].text(),
           static_cast<Level>(field["level"].integer(0, kCoarsest)),
-          read_numbers<BlockId>(field["blocks"], 0, UINT32_MAX),
+          blocks,
           sent_ms ? std::optional<int>(sent_ms->integer(INT32_MIN, INT32_MAX)) : std::nullopt,
-          static_cast<int>(field["ended_ms"].integer(INT32_MIN, INT32_MAX))};
+          static_cast<int>(field["ended_ms"].integer(INT32_MIN, INT32_MAX)),
+          read_parts(field.find("parts"), blocks.size())};
 }
 
 std::optional<Size> read_fewer_rays(const JsonField& field, Size pixels) {
@@ -133,8 +149,10 @@ std::string json_of_limit(const LimitedBy& by) { return R"("limited_by":)" + dum
 std::string json_of_picture(const Manifest& manifest) {
   std::string text = fmt::format(R"("rays":[{},{}])", manifest.rays().width, manifest.rays().height);
   text.reserve(20 * manifest.ids.size());
+  if (manifest.bits != kEveryBit) text += R"(,"bits":)" + std::to_string(manifest.bits);
   if (const auto& by = manifest.limited_by) text += ',' + json_of_limit(*by);
   append_list(text += R"(,"blocks":{"id":)", manifest.ids, IntegerPrinter());
+  append_parts(text, "part", manifest.parts);
   append_list(text += R"(,"score":)", manifest.scores, ScorePrinter());
   append_list(text += R"(,"level":)", manifest.levels, IntegerPrinter());
   text += '}';
@@ -168,8 +186,10 @@ Manifest manifest_from_json(const Json& json) {
   manifest.final = field["final"].boolean();
   if (const auto rays = field.find("rays"))
     manifest.fewer_rays = read_fewer_rays(*rays, manifest.request.view.pixels());
+  if (const auto bits = field.find("bits")) manifest.bits = bits->integer(kFewestBits, kEveryBit - 1);
   if (const auto by = field.find("limited_by")) manifest.limited_by = {(*by)["cause"].text()};
   manifest.ids = read_numbers<BlockId>(blocks["id"], 0, UINT32_MAX);
+  manifest.parts = read_parts(blocks.find("part"), manifest.ids.size());
   manifest.levels = read_numbers<Level>(blocks["level"], kMissing, kCoarsest);
   manifest.scores = read_numbers<float>(blocks["score"], 0, FLT_MAX);
   if (manifest.levels.size() != manifest.ids.size() || manifest.scores.size() != manifest.ids.size()) {

@@ -59,6 +59,42 @@ TEST(Manifest, StatesItsRaysAndHasThemAllIfItDoesNot) {
   EXPECT_EQ(manifest_from_json(json).rays(), (Size{8, 8}));
 }
 
+TEST(Manifest, StatesItsBitsOnlyIfVoxelsWereRounded) {
+  Manifest manifest = sample_manifest(0);
+  EXPECT_FALSE(Json::parse(to_json_text(manifest)).contains("bits"));
+  EXPECT_TRUE(manifest.has_full_detail());
+  manifest.bits = 6;
+  Json json = Json::parse(to_json_text(manifest));
+  EXPECT_EQ(manifest_from_json(json).bits, 6);
+  EXPECT_FALSE(manifest_from_json(json).has_full_detail());
+  for (const char* wrong : {"1", "23", "4.5", "[4]"}) {
+    json["bits"] = Json::parse(wrong);
+    EXPECT_THROW(manifest_from_json(json), Fault) << wrong;
+  }
+}
+
+TEST(Manifest, HasColumnsOfPartsOnlyWhereThereAreAny) {
+  Manifest manifest = sample_manifest(3);
+  manifest.parts.assign(3, kWholeBlock);
+  manifest.events[0].parts.assign(2, kWholeBlock);
+  EXPECT_EQ(to_json_text(manifest), to_json_text(sample_manifest(3)));
+
+  manifest.parts = {7, kWholeBlock, 0};
+  manifest.events[0].parts = {kWholeBlock, 0};
+  const Json json = Json::parse(to_json_text(manifest));
+  EXPECT_EQ(json["blocks"]["part"], Json({7, -1, 0}));
+  EXPECT_EQ(json["events"][0]["parts"], Json({-1, 0}));
+  EXPECT_EQ(manifest_from_json(json).parts, manifest.parts);
+  EXPECT_EQ(manifest_from_json(json).events[0].parts, manifest.events[0].parts);
+  for (const char* column : {"/blocks/part", "/events/0/parts"}) {
+    for (const char* wrong : {"[0]", "[0, 8]", "[0, 1, 8]", "[-2, 0]", "3"}) {
+      Json changed = json;
+      changed[Json::json_pointer(column)] = Json::parse(wrong);
+      EXPECT_THROW(manifest_from_json(changed), Fault) << column << wrong;
+    }
+  }
+}
+
 TEST(Manifest, IsValidJsonWithNoBlocksOrEndlessScores) {
   EXPECT_TRUE(manifest_from_json(Json::parse(to_json_text(sample_manifest(0)))).ids.empty());
   Manifest manifest = sample_manifest(3);

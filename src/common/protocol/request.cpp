@@ -32,14 +32,15 @@ std::vector<TransferPoint> read_points(const JsonField& field) {
 FrameRequest request_from_json(const Json& json) {
   const JsonField field(json);
   field.allow_only({"dataset", "timestep", "limit_ms", "width", "height", "camera", "transfer", "clip", "background",
-                    "full_detail", "every_ray", "allow_smaller", "cut", "surfaces", "lighting", "colour_by",
-                    "transparent", "unchecked_margins"});
+                    "full_detail", "every_ray", "every_bit", "allow_smaller", "cut", "surfaces", "lighting",
+                    "colour_by", "transparent", "unchecked_margins"});
   FrameRequest request;
   request.dataset = field["dataset"].text();
   request.timestep = field["timestep"].integer(0, UINT32_MAX);
   request.limit_ms = field["limit_ms"].integer(kMinLimitMs, kMaxLimitMs);
   if (const auto full_detail = field.find("full_detail")) request.full_detail = full_detail->boolean();
   if (const auto every_ray = field.find("every_ray")) request.every_ray = every_ray->boolean();
+  if (const auto every_bit = field.find("every_bit")) request.every_bit = every_bit->boolean();
   if (const auto allow_smaller = field.find("allow_smaller")) request.allow_smaller = allow_smaller->boolean();
   if (const auto unchecked = field.find("unchecked_margins")) request.unchecked_margins = unchecked->boolean();
 
@@ -86,6 +87,7 @@ Json to_json(const FrameRequest& request) {
   write_figure(view, json);
   if (request.full_detail) json["full_detail"] = true;
   if (request.every_ray) json["every_ray"] = true;
+  if (request.every_bit) json["every_bit"] = true;
   if (request.allow_smaller) json["allow_smaller"] = true;
   if (request.unchecked_margins) json["unchecked_margins"] = true;
   return json;

@@ -32,6 +32,16 @@ TEST(Request, IsWrittenAsItWasRead) {
   EXPECT_EQ(to_json(request_from_json(json)), json);
 }
 
+TEST(Request, KeepsEveryBitWhichFullDetailImplies) {
+  EXPECT_TRUE(request_from_json(Json::parse(kRequest)).may_round());
+  for (const char* key : {"every_bit", "full_detail"}) {
+    Json json = Json::parse(kRequest);
+    json[key] = true;
+    EXPECT_FALSE(request_from_json(json).may_round()) << key;
+    EXPECT_EQ(to_json(request_from_json(json)), json);
+  }
+}
+
 TEST(Request, EachMistakeIsNamed) {
   const std::pair<const char*, const char*> mistakes[] = {
       {R"({"limit": 5})", "limit is not a known key"},

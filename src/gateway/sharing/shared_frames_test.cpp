@@ -159,7 +159,8 @@ TEST_F(Sharers, ARequestThatDiffersInAnythingElseIsDrawn) {
                                                    [&] { wanted.view.camera.position[0] += 1e-12; },
                                                    [&] { wanted.view.background[1] = 1; },
                                                    [&] { wanted.allow_smaller = true; },
-                                                   [&] { wanted.every_ray = true; }};
+                                                   [&] { wanted.every_ray = true; },
+                                                   [&] { wanted.every_bit = true; }};
   ask();
   for (const auto& change : changes) {
     run(3s, all_draw);

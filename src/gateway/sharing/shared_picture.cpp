@@ -12,8 +12,8 @@ using namespace std::chrono_literals;
 constexpr int kSpanParts = 8;
 
 size_t bytes_of(const Manifest& manifest) {
-  return manifest.ids.size() * (sizeof(BlockId) + sizeof(float) + sizeof(Level)) + manifest.request.shorthand.size() +
-         manifest.request.view.transfer.points.size() * sizeof(TransferPoint);
+  return manifest.ids.size() * (sizeof(BlockId) + sizeof(float) + sizeof(Level)) + manifest.parts.size() +
+         manifest.request.shorthand.size() + manifest.request.view.transfer.points.size() * sizeof(TransferPoint);
 }
 
 }  // namespace
@@ -56,19 +56,23 @@ std::optional<std::vector<Event>> SharedPicture::events_for(const FrameHandle& f
   if (given_.picture.manifest.events.empty()) return events;
   const std::set<std::string> failed = frame.failed_holders();
   const int later_ms = (frame.times().arrived - arrived_) / 1ms;
-  std::set<BlockId> needed, tried;
+  std::set<std::pair<BlockId, Part>> needed, tried;
   for (Event event : given_.picture.manifest.events) {
     if (!event.sent_ms && event.ended_ms < later_ms && !failed.contains(event.holder)) return std::nullopt;
     if (event.sent_ms) {
       const bool is_its_own = *event.sent_ms >= (joined - arrived_) / 1ms;
-      (is_its_own ? tried : needed).insert(event.blocks.begin(), event.blocks.end());
+      for (size_t n = 0; n < event.blocks.size(); ++n)
+        (is_its_own ? tried : needed).emplace(event.blocks[n], event.part(n));
       if (!is_its_own) continue;
       *event.sent_ms -= later_ms;
     }
     event.ended_ms = std::max(event.ended_ms - later_ms, 0);
     events.push_back(std::move(event));
   }
-  return std::ranges::includes(tried, needed) ? std::optional(std::move(events)) : std::nullopt;
+  const auto was_tried = [&](const auto& row) {
+    return tried.contains(row) || tried.contains({row.first, kWholeBlock});
+  };
+  return std::ranges::all_of(needed, was_tried) ? std::optional(std::move(events)) : std::nullopt;
 }
 
 std::optional<Png> SharedPicture::png_for(const FrameHandle& frame, Time joined) {
