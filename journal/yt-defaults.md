@@ -42,6 +42,7 @@ reduction and frame. So one output is proper.
 At first a series became comoving by itself, with a warning, and kept its proper values. At a = 0.1 its integral was 1,000 times the mass, and only whoever loaded it saw the warning. Printing each integral's units did not make that number right.
 Comoving densities by default would have made it a mass, but then one output and a series would have different values, and a temperature's projection would still be over another length. So nothing becomes comoving unasked now: the series is refused, and the message spells out the two units for that field.
 Naming only the comoving length led to the same wrong mass, and so is refused too for any field with a negative power of length. The tests take the cure from the message's text, and compare the integrals with yt's.
+The fault case `growth/report_ramses_series_runs_backwards` is now out of date, since it expects a series with stated times to load in the default units. `test_an_expanding_series_is_refused_with_a_cure_that_keeps_its_integrals` holds the order of its outputs.
 
 **Extensive fields.** Units alone do not tell: `kT` is an energy and the Jeans mass a mass, and neither grows with a cell. Inputs alone do not either, since a mass over a volume uses the volume.
 Both together are taken as proof, and one alone as a question. Doubling the volume in yt's field detector was not built: a field with a threshold is all zeros on its made-up data.
