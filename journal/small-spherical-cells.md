@@ -39,10 +39,22 @@ A ring is half a voxel wide, which blurs a jump by up to an eighth of its height
 
 So a default load takes about seven times as long as when it was sampled. That is the price of the mass.
 
-## What remains
+## The grid's own edge
 
-A voxel at the grid's edge has data or has none, so the volume there is still sampled. A skin a tenth of a voxel thick on the inner boundary had 79% to 136% of its mass, and a grid that was itself a disc of one to five voxels had 65% to 128%.
-Counting the outside as empty would keep a density's mass, but would give a temperature values that no cell has.
+A voxel at the edge had data or had none, so the volume there was still sampled. The error does not average away: a skin that is much thinner than a voxel came out 12% to 22% light at every size from 32 to 64, because the voxels that hold mostly skin are the ones that are dropped. A disc grid was 7% to 32% off, and one thinner than a voxel had from none to seven times its mass.
+
+| option | result |
+|---|---|
+| Count the outside as empty, always | It keeps any integral, but gives a temperature values that no cell has. A file seldom says which kind a field is. |
+| Choose which edge voxels have data so that the mass comes out | Not built. Each field would get its own mask, and a product of two fields would be wrong in silence. |
+| Move the lost mass into neighbouring voxels | Not built. It cannot help a grid that is thinner than a voxel. |
+| **Compare with the cells, refuse above 1%, and offer both rules** | Diluted, six such grids keep their mass to 0.1%. The comparison is one more reading, on top of a load's two. |
+
+I first took a voxel for whole if its shares came to over 98%. But the shares of a wholly covered voxel range from 91% to 120%, so an eighth of the interior would have been diluted. Now the outside is itself a set of empty grids, and only voxels that those meet are diluted.
+
+The check also found that a shell which reaches from the centre to far out was cut too coarsely there, which cost a core 6% of its mass.
+
+## Fill values
 
 A mean must leave out fill values, so a file's numbers are now decoded before they are resampled, and fill values cannot be changed afterwards.
 

@@ -14,6 +14,7 @@ from typing import Any
 from . import Client, DlvrError, Frame, Refused, keyframed, save_movie
 from .grid import ORDERS
 from .readers.assembled import open_files
+from .readers.edges import EDGES
 
 _EXAMPLES = """examples:
   python3 -m dlvr ingest --dir cluster --dataset cube cube.fits
@@ -45,7 +46,7 @@ _MOVIE_EXAMPLE = """example:
 
 _READING_KEYS = (
     *("array", "first_axis_is_time", "axes", "scale", "offset", "origin", "spacing", "sparse", "ignore_checksum"),
-    *("join", "part_count", "ranks", "offsets", "ghost_cells", "spherical", "side", "low", "high"),
+    *("join", "part_count", "ranks", "offsets", "ghost_cells", "spherical", "side", "low", "high", "edges"),
 )
 
 
@@ -162,6 +163,7 @@ def _add_ingest(commands: Any) -> None:
     add("--side", type=int, help="spherical: voxels along the box's longest side (two a shell, 64 to 1024)")
     add("--min", dest="low", type=numbers, metavar="X,Y,Z", help="spherical: the box's low corner (the sphere's)")
     add("--max", dest="high", type=numbers, metavar="X,Y,Z", help="spherical: its high corner")
+    add("--edges", choices=EDGES, help="spherical: voxels at the grid's edge keep a density's mass, or the values")
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")
     add("--origin", type=numbers, metavar="X,Y,Z", help="the volume's low corner (default: the file's, or 0,0,0)")
     add("--spacing", type=numbers, metavar="X,Y,Z", help="a voxel's size (default: the file's, or 1,1,1)")

@@ -53,21 +53,56 @@ def test_so_is_that_of_cells_about_a_voxel_thick(side, cells):
     assert mass == pytest.approx(volumes[cells].sum(), rel=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a voxel at the grid's edge counts whole or not at all")
-@pytest.mark.parametrize(
-    ("r", "theta", "cells"),
-    [
-        pytest.param(np.r_[0.2, 0.205, 0.6, 1], np.linspace(0, np.pi, 9), np.s_[0], id="a skin on the inner boundary"),
-        pytest.param(np.linspace(0.5, 1, 9), np.pi / 2 + np.r_[-0.05, 0, 0.05], np.s_[:], id="a grid that is a disc"),
-    ],
-)
-def test_so_is_that_at_the_grids_own_edge(r, theta, cells):
-    volumes = np.einsum("i,j,k", np.diff(r**3) / 3, -np.diff(np.cos(theta)), np.diff(PHI))
+ANGLES = np.linspace(0, np.pi, 9)
+AT_THE_EDGE = {
+    "a skin on the inner boundary": (np.r_[0.2, 0.205, 0.6, 1], ANGLES, PHI, np.s_[0]),
+    "a skin on the outer one": (np.r_[0, 0.5, 0.995, 1], ANGLES, PHI, np.s_[2]),
+    "a skin on a small hole": (np.r_[0.03, 0.032, 0.6, 1], ANGLES, PHI, np.s_[0]),
+    "a disc": (np.linspace(0.5, 1, 9), np.pi / 2 + np.r_[-0.05, 0, 0.05], PHI, np.s_[:]),
+    "a disc that is thinner than a voxel": (np.linspace(0.5, 1, 9), np.pi / 2 + np.r_[-0.004, 0, 0.004], PHI, np.s_[:]),
+    "a thin wedge": (np.linspace(0.5, 1, 9), ANGLES, np.r_[-0.02, 0, 0.03], np.s_[:]),
+}
+
+
+def at_the_edge(case, **options):
+    """The voxels' values and their mass, as a share of the cells'."""
+    r, theta, phi, cells = AT_THE_EDGE[case]
+    volumes = np.einsum("i,j,k", np.diff(r**3) / 3, -np.diff(np.cos(theta)), np.diff(phi))
     density = np.zeros(volumes.shape)
     density[cells] = 1
-    volume = from_spherical(density, r=r, theta=theta, phi=PHI, axes="xyz", side=32)
-    mass = np.nansum(whole(volume), dtype=float) * np.prod(volume.spacing)
-    assert mass == pytest.approx(volumes[cells].sum(), rel=0.02)
+    volume = from_spherical(density, r=r, theta=theta, phi=phi, axes="xyz", **options)
+    values = whole(volume)
+    return values, np.nansum(values, dtype=float) * np.prod(volume.spacing) / volumes[cells].sum()
+
+
+@pytest.mark.parametrize("side", [32, 45])
+@pytest.mark.parametrize("case", AT_THE_EDGE)
+def test_so_is_that_at_the_grids_own_edge_or_the_load_is_refused(case, side):
+    try:
+        assert at_the_edge(case, side=side)[1] == pytest.approx(1, rel=0.01)
+    except BadVolume as refusal:
+        assert "--side" in str(refusal) and "--edges dilute" in str(refusal)
+    values, mass = at_the_edge(case, side=side, edges="dilute")
+    assert mass == pytest.approx(1, rel=0.01) and np.nanmax(values) <= 1
+
+
+def test_smaller_voxels_keep_the_mass_at_the_edge():
+    with pytest.raises(BadVolume, match=r"integral 32\.\d% too high"):
+        at_the_edge("a disc", side=32)
+    assert at_the_edge("a disc", side=256, low=(-1, -1, -0.0625), high=(1, 1, 0.0625))[1] == pytest.approx(1, rel=0.01)
+
+
+def test_filled_edges_have_the_cells_values_wherever_there_is_mass():
+    filled, diluted = (at_the_edge("a thin wedge", side=32, edges=edges)[0] for edges in ("fill", "dilute"))
+    np.testing.assert_array_equal(filled, np.where(diluted > 0, 1, np.nan))
+
+
+def test_diluting_changes_only_the_voxels_that_lack_data():
+    values = np.ones(VOLUMES.shape)
+    values[:, :, 6:] = np.nan
+    diluted = whole(from_arrays(values, side=33, edges="dilute"))
+    assert np.all(diluted[9:24, 18:24, 9:24] == 1)
+    np.testing.assert_allclose(diluted[9:24, 16, 9:24], 0.5, atol=0.06)
 
 
 def test_a_voxel_is_the_same_in_every_piece():
@@ -84,7 +119,7 @@ def test_the_default_box_says_which_shells_it_averages(load):
 def test_a_fill_value_is_not_averaged():
     values = np.full(VOLUMES.shape, 7, "i2")
     values[:12] = -999
-    volume = from_arrays(values, side=16, fill_values=[-999], scale=2)
+    volume = from_arrays(values, side=16, fill_values=[-999], scale=2, edges="fill")
     assert set(whole(volume)[np.isfinite(whole(volume))]) == {14}
     with pytest.raises(BadVolume, match="cannot be set later"):
         volume.fill_values = [7]

@@ -128,7 +128,7 @@ def test_angles_may_be_in_degrees(spelling):
     lines = {"r": np.arange(6.0), "theta": np.linspace(0, np.pi, 5), "phi": np.linspace(0, 6, 4)}
     with h5py.File(hdf5("a.h5", lines | {"rho": RAMP}), "a") as file:
         file["phi"].attrs[spelling] = "deg"
-    volume = from_spherical("a.h5", r="r", theta="theta", phi="phi", axes="xyz")
+    volume = from_spherical("a.h5", r="r", theta="theta", phi="phi", axes="xyz", side=96)
     assert np.isfinite(whole(volume)).mean() == pytest.approx(np.pi / 6 / 60, rel=0.1)
 
 
@@ -339,7 +339,7 @@ def test_a_radial_gradient_does_not_wrap_around():
     rho = np.broadcast_to(np.arange(1.5, 9)[:, None, None], (8, 8, 8)).copy()
     box = np.array([[1, 9], [0, np.pi], [0, 2 * np.pi]])
     run = yt.load_uniform_grid({"density": (rho, "g/cm**3")}, rho.shape, bbox=box, geometry="spherical")
-    values = whole(from_yt(run, ("gas", "density_gradient_r"), side=16))
+    values = whole(from_yt(run, ("gas", "density_gradient_r"), side=16, edges="fill"))
     assert np.unique(values[np.isfinite(values)]).tolist() == [1]
 
 

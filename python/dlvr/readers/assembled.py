@@ -68,7 +68,7 @@ def _resampled(source: Any, array: str | None, coordinates: Sequence[Any], optio
         raise BadVolume(
             "a resampled grid takes --min, --max and --side (low=, high=, side=), not an origin or a spacing"
         )
-    own = [options.pop(key, None) for key in ("axes", "side", "low", "high")]
+    own = [options.pop(key, None) for key in ("axes", "side", "low", "high", "edges")]
     require_order(own[0])
     if isinstance(source, str | os.PathLike):
         with opened(source, array, None) as found:
@@ -85,6 +85,9 @@ def from_spherical(source: Any, array: str | None = None, *, r: Any, theta: Any,
     `r`, `theta` (from +z) and `phi` (from +x towards +y) are the cells' centres or edges: numbers, or their paths in
     the file. The voxels fill the box from `low` to `high`, by default around the whole sphere, with `side` along its
     longest side. In `axes`, x, y and z stand for r, theta and phi. The other `options` are those of Volume.
+
+    Reading it raises BadVolume if the voxels at the grid's edge would put its integral or volume off by over 1%. With
+    edges="dilute" those count the outside as 0, as suits a density, and with edges="fill" they keep the cells' mean.
     """
     found = _resampled(source, array, (r, theta, phi), options)
     return Volume(found, **options)
@@ -95,8 +98,8 @@ def open_files(paths: Sequence[Any], array: str | None = None, **options: Any) -
     options = {key: value for key, value in options.items() if value is not None}
     is_series, joins, names = (options.pop(key, None) for key in ("first_axis_is_time", "join", "spherical"))
     layout = {key: options.pop(key) for key in ("ranks", "offsets", "ghost_cells", "part_count") if key in options}
-    if not names and options.keys() & {"side", "low", "high"}:
-        raise BadVolume("--side, --min and --max are for --spherical")
+    if not names and options.keys() & {"side", "low", "high", "edges"}:
+        raise BadVolume("--side, --min, --max and --edges are for --spherical")
     if names and (joins or layout or len(names) != 3):
         raise BadVolume("--spherical names three arrays, as in r,theta,phi, of files that each hold a whole moment")
     if joins or layout:

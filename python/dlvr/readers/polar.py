@@ -15,6 +15,7 @@ Choice = Callable[[Floats, Floats], npt.NDArray[np.bool_]]  # Of intervals, by t
 
 _WIDEST_PART = 0.501  # About the narrowest bin, so that a part meets no more than two along an axis.
 _WIDEST_ANGLE = 1 / 8  # Near the centre a few voxels may hold most of the mass.
+_CUTS_NEAR_CENTRE = np.array([0.5, 1, 2])  # Or a shell that reaches far out would have large parts there.
 
 
 def _cut(edges: Floats, longest: Any, is_wanted: Choice) -> tuple[npt.NDArray[np.intp], Floats, Floats]:
@@ -38,7 +39,9 @@ class Shares:
     def __init__(
         self, radii: Floats, angles: Floats, wants_radii: Choice, wants_angles: Choice, *, is_revolved: bool
     ) -> None:
-        shells, inners, outers = _cut(radii, np.minimum(_WIDEST_PART, _WIDEST_ANGLE * radii[1:]), wants_radii)
+        finer = np.union1d(radii, _CUTS_NEAR_CENTRE[(radii[0] < _CUTS_NEAR_CENTRE) & (radii[-1] > _CUTS_NEAR_CENTRE)])
+        shells, inners, outers = _cut(finer, np.minimum(_WIDEST_PART, _WIDEST_ANGLE * finer[1:]), wants_radii)
+        shells = np.searchsorted(radii, finer[shells], "right") - 1
         octaves = np.ceil(np.log2(np.maximum(outers, _WIDEST_PART / _WIDEST_ANGLE)))
         found = [np.zeros((6, 0))]
         for octave in np.unique(octaves):

@@ -9,7 +9,7 @@ from __future__ import annotations
 import itertools
 import math
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -20,6 +20,7 @@ import numpy.typing as npt
 from ..errors import BadVolume
 from ..grid import Axis, Extent
 from ..quantities import in_units
+from .edges import Coverage, balance_of, require_balanced, require_edges
 from .pasting import Floats
 from .polar import Shares
 
@@ -36,7 +37,17 @@ _RING = 0.5  # A ring's width, in voxels. It is one voxel tall.
 @dataclass
 class SphericalGrid:
     edges: Sequence[Floats]  # Of r, theta and phi, rising.
-    read: Callable[[Box], Floats]  # Indexed so too. NaN where there is no data, or finer cells cover these.
+    read: Callable[[Box], Floats]  # Indexed so too. NaN where there is no data.
+    is_leaf: Callable[[Box], Any] = lambda box: True  # False where finer cells cover these.
+
+
+def _surroundings(ends: Floats, width: float) -> Iterator[SphericalGrid]:
+    """Grids with no data, around a domain that has these ends of r, theta and phi."""
+    around = np.array([[max(ends[0, 0] - width, 0), ends[0, 1] + width], [0, math.pi], ends[2, 0] + np.r_[0, TURN]])
+    for axis, side in itertools.product(range(3), range(2)):
+        gap = np.sort([ends[axis, side], around[axis, side]])
+        if gap[1] - gap[0] > 1e-9 * gap[1]:
+            yield SphericalGrid([*ends[:axis], gap, *around[axis + 1 :]], lambda box: np.full((1, 1, 1), np.nan))
 
 
 class Cubes:
@@ -109,19 +120,31 @@ class _Bounds:
         return tuple(slice(cells[0], cells[-1] + 1) if len(cells) else slice(0, 0) for cells in met)
 
 
+def _ends_of(grids: Sequence[SphericalGrid]) -> Floats:
+    return np.array([[edges[[0, -1]] for edges in grid.edges] for grid in grids])
+
+
 class Resampled:
     """Indexed [z][y][x]. The grids' outer edges may be off by `slack`, by axis."""
 
-    def __init__(self, grids: Sequence[SphericalGrid], cubes: Cubes, slack: Sequence[float] = (0, 0, 0)) -> None:
-        self._grids, self._cubes, self._slack = grids, cubes, slack
-        self._ends = np.array([[edges[[0, -1]] for edges in grid.edges] for grid in grids])
+    def __init__(
+        self, grids: Sequence[SphericalGrid], cubes: Cubes, edges: str | None, slack: Sequence[float] = (0, 0, 0)
+    ) -> None:
+        require_edges(edges)
+        self._grids, self._cubes, self._edges, self._slack = grids, cubes, edges, slack
+        self._is_checked = edges == "fill"
+        self._shells = np.concatenate([[r[:-1], r[1:]] for r in (grid.edges[0] for grid in grids)], axis=1)
+        if edges == "dilute":
+            ends = _ends_of(grids)
+            domain = np.stack([ends[..., 0].min(axis=0), ends[..., 1].max(axis=0)], axis=1)
+            self._grids = [*grids, *_surroundings(domain, 3 * cubes.step)]
+        self._ends = _ends_of(self._grids)
 
     def warn_of_small_shells(self) -> None:
         """Unless the user has chosen the voxels."""
         step, units = self._cubes.step, f" {self._cubes.units}".rstrip()
-        shells = np.concatenate([[r[:-1], r[1:]] for r in (grid.edges[0] for grid in self._grids)], axis=1)
-        widths = shells[1] - shells[0]
-        if not self._cubes.is_chosen and (small := shells[:, widths < _THIN * step]).size:
+        widths = self._shells[1] - self._shells[0]
+        if not self._cubes.is_chosen and (small := self._shells[:, widths < _THIN * step]).size:
             warnings.warn(
                 f"the shells from r = {small.min():.3g} to {small.max():.3g}{units} are up to "
                 f"{step / widths.min():.0f} times thinner than a voxel, and are averaged. To see their detail, load a "
@@ -130,36 +153,48 @@ class Resampled:
             )
 
     def __getitem__(self, box: Box) -> Floats:
-        return self._read(tuple(box), np.arange(len(self._grids)))
+        """Raises BadVolume if the grids' edges would spoil the mass. The first call reads all voxels to learn that."""
+        if not self._is_checked:
+            parts = self.coverages(tuple(slice(0, size) for size in self._cubes.shape))
+            balance = sum((balance_of(coverage, coverage.values(self._edges)) for _, coverage in parts), np.zeros(4))
+            require_balanced(balance, self._edges, "--side, or --min and --max (side=, low= and high=)")
+            self._is_checked = True
+        values = np.full([cut.stop - cut.start for cut in box], np.nan)
+        for part, coverage in self.coverages(tuple(box)):
+            cuts = (
+                slice(cut.start - whole.start, cut.stop - whole.start) for cut, whole in zip(part, box, strict=True)
+            )
+            values[tuple(cuts)] = coverage.values(self._edges)
+        return values
 
-    def _read(self, box: Box, numbers: npt.NDArray[np.intp]) -> Floats:
+    def coverages(self, box: Box, numbers: npt.NDArray[np.intp] | None = None) -> Iterator[tuple[Box, Coverage]]:
+        """For the parts of a box that meet these grids, by default any."""
         bounds, sides = self._cubes.bounds(box), [cut.stop - cut.start for cut in box]
+        numbers = np.arange(len(self._grids)) if numbers is None else numbers
         for axis in range(3):
             numbers = numbers[bounds.meet(axis, *self._ends[numbers, axis].T)]
         if not len(numbers):
-            return np.full(sides, np.nan)
+            return
         if max(sides) <= _MOST_SIDE_AT_ONCE:
             cells = [bounds.cells_of(self._grids[number]) for number in numbers]
             counts = [math.prod(cut.stop - cut.start for cut in some) for some in cells]
             in_rings = len(self._cubes.rings(box)) * sides[0] * max(phi.stop - phi.start for _, _, phi in cells)
             if max(sum(counts), in_rings) <= _MOST_VALUES_READ or max(sides) == 1:
                 met = zip((self._grids[number] for number in numbers), cells, counts, strict=True)
-                return self._from_cells(box, bounds, [_Cells(grid, some) for grid, some, count in met if count])
+                yield box, self._coverage(box, bounds, [_Cells(grid, some) for grid, some, count in met if count])
+                return
         axis = sides.index(max(sides))
         faces = box[axis].start, box[axis].start + sides[axis] // 2, box[axis].stop
-        halves = ((*box[:axis], slice(*ends), *box[axis + 1 :]) for ends in itertools.pairwise(faces))
-        return np.concatenate([self._read(half, numbers) for half in halves], axis)
+        for ends in itertools.pairwise(faces):
+            yield from self.coverages((*box[:axis], slice(*ends), *box[axis + 1 :]), numbers)
 
-    def _from_cells(self, box: Box, bounds: _Bounds, met: Sequence[_Cells]) -> Floats:
-        """A voxel has data if its centre or most of it has, as around a small hole."""
-        centres = self._cubes.centres(box)
-        has_data, totals = np.zeros(centres[0].shape, bool), np.zeros((2, *centres[0].shape))
+    def _coverage(self, box: Box, bounds: _Bounds, met: Sequence[_Cells]) -> Coverage:
+        centres, with_voids = self._cubes.centres(box), self._edges == "dilute"
+        holds_centre, totals = np.zeros(centres[0].shape, bool), np.zeros((2 + with_voids, *centres[0].shape))
         for cells in met:
-            has_data |= cells.have_data_at(centres, self._slack)
-            totals += cells.totals(self._cubes, box, bounds)
-        sums, shares = totals
-        has_data = shares > np.where(has_data, 0, 0.5)
-        return np.asarray(np.divide(sums, shares, out=np.full_like(sums, np.nan), where=has_data))
+            holds_centre |= cells.have_data_at(centres, self._slack)
+            totals += cells.totals(self._cubes, box, bounds, with_voids)
+        return Coverage(totals[0], totals[1], totals[2] if with_voids else 0, holds_centre)
 
 
 class _Cells:
@@ -168,7 +203,8 @@ class _Cells:
     def __init__(self, grid: SphericalGrid, box: Box) -> None:
         self._first_phi = grid.edges[2][0]
         self._edges = [edges[cut.start : cut.stop + 1] for edges, cut in zip(grid.edges, box, strict=True)]
-        self._values = grid.read(box)
+        self._is_leaf = grid.is_leaf(box)
+        self._values = np.where(self._is_leaf, grid.read(box), np.nan)
 
     def have_data_at(self, places: Sequence[Floats], slack: Sequence[float]) -> npt.NDArray[np.bool_]:
         r, theta, phi = places
@@ -179,12 +215,13 @@ class _Cells:
             cells.append(np.searchsorted(edges[1:-1], along, "right"))
         return np.asarray(is_held & np.isfinite(self._values[tuple(cells)]))
 
-    def totals(self, cubes: Cubes, box: Box, bounds: _Bounds) -> Floats:
-        """For each voxel, the sum of the cells' values times the shares of it that they fill, and that of those."""
+    def totals(self, cubes: Cubes, box: Box, bounds: _Bounds, with_voids: bool) -> Floats:
+        """The sums, shares and voids of a Coverage."""
         (r, theta, phi), step, rings = self._edges, cubes.step, cubes.rings(box)
         z, y, x = (range(cut.start, cut.stop) for cut in box)
         has_data = np.isfinite(self._values)
-        terms = np.stack([np.where(has_data, self._values, 0), has_data], axis=-1)
+        voids = [self._is_leaf & ~has_data] if with_voids else []
+        terms = np.stack([np.where(has_data, self._values, 0), has_data, *voids], axis=-1)
 
         def meet_radii(inner: Floats, outer: Floats) -> npt.NDArray[np.bool_]:
             return bounds.meet(0, inner * step, outer * step)

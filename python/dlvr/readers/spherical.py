@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -98,6 +98,7 @@ def resampled(
     side: int | None,
     low: Any,
     high: Any,
+    edge_rule: str | None,
 ) -> Described:
     """`coordinates` are r, theta and phi. Axes before the last three stay as they are, and so does the packing."""
     order, leading = _order_of(source, coordinates, axes), len(source.shape) - 3
@@ -120,8 +121,9 @@ def resampled(
         marks.require_no_doubt(stored)
         return np.flip(marks.decode(stored).astype(float).transpose([order.index(it) for it in "xyz"]), falling)
 
-    def voxels(before: Sequence[int]) -> Resampled:
-        return Resampled([SphericalGrid(list(map(np.sort, edges)), partial(cells, before))], cubes)
+    @cache
+    def voxels(before: tuple[int, ...]) -> Resampled:
+        return Resampled([SphericalGrid(list(map(np.sort, edges)), partial(cells, before))], cubes, edge_rule)
 
     def read(key: Any) -> Any:
         return voxels(key[:leading])[key[leading:]].astype(dtype)

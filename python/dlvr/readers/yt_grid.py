@@ -161,6 +161,7 @@ def from_yt(
     low: Any = None,
     high: Any = None,
     side: int | None = None,
+    edges: str | None = None,
     units: str | None = None,
     length_units: str | None = None,
     periodic: str | None = None,
@@ -176,7 +177,7 @@ def from_yt(
     `periodic` names the axes that wrap, where yt does not know them. `field_parameters` are yt's, such as center (by
     default the domain's), normal and bulk_velocity.
 
-    A spherical dataset is resampled as by from_spherical(), so it takes a `side` in place of a `level`.
+    A spherical dataset is resampled as by from_spherical(), so it takes `edges`, and a `side` for a `level`.
     Raises BadVolume for other curved or uneven grids, and unless `allow_gaps`, where the mesh does not fill its domain.
     """
     from unyt.exceptions import UnitConversionError, UnitParseError
@@ -187,8 +188,8 @@ def from_yt(
     if level is not None and not (isinstance(level, numbers.Integral) and 0 <= level <= _DEEPEST_LEVEL):
         raise BadVolume(f"the level is a whole number from 0 to {_DEEPEST_LEVEL}, not {level!r}")
     mesh = Mesh(_one_dataset(dataset), periodic)
-    if level if mesh.geometry == "spherical" else side is not None:
-        raise BadVolume("a spherical dataset takes a side, and any other a level")
+    if level if mesh.geometry == "spherical" else (side, edges) != (None, None):
+        raise BadVolume("a spherical dataset takes a side and edges, and any other a level")
     try:
         source = Field(mesh, field, units, field_parameters or {})
         mesh.in_length_units(1, length_units or mesh.units.length)
@@ -204,7 +205,7 @@ def from_yt(
         if _is_extensive(source, extensive):
             raise BadVolume(f"{source.name} grows with a cell's volume. On a spherical grid, load its density instead.")
         place: dict[str, Any] = {"length_units": length_units or mesh.units.length}
-        found = spherical_voxels(source, place["length_units"], side, corners, allow_gaps)
+        found = spherical_voxels(source, place["length_units"], side, corners, allow_gaps, edges)
     else:
         box = mesh.left if corners[0] is None else corners[0], mesh.right if corners[1] is None else corners[1]
         grid = _even_grid(source, level, box, extensive, allow_gaps)

@@ -36,7 +36,7 @@ def _grid(field: Field, number: int, axes: Sequence[int], length_units: str) -> 
     phi = phi if mesh.is_resolved[axes[2]] else np.array([0, TURN])
 
     def read(box: Box) -> Floats:
-        values = np.where(grid.child_mask.transpose(axes)[box], field.in_grid(number).transpose(axes)[box], np.nan)
+        values = field.in_grid(number).transpose(axes)[box].copy()
         # For neighbours beyond the ends of r and theta, yt takes the other end's.
         for n, axis in enumerate(axes[:2] if field.reach else ()):
             cells, count = np.arange(box[n].start, box[n].stop), grid.ActiveDimensions[axis]
@@ -46,7 +46,9 @@ def _grid(field: Field, number: int, axes: Sequence[int], length_units: str) -> 
                     values.swapaxes(0, n)[is_unknown] = np.nan
         return values
 
-    return SphericalGrid((mesh.in_length_units(r, length_units), theta, phi), read)
+    return SphericalGrid(
+        (mesh.in_length_units(r, length_units), theta, phi), read, lambda box: grid.child_mask.transpose(axes)[box]
+    )
 
 
 def _fills_its_domain(mesh: Mesh) -> bool:
@@ -55,7 +57,12 @@ def _fills_its_domain(mesh: Mesh) -> bool:
 
 
 def spherical_voxels(
-    field: Field, length_units: str, side: int | None, corners: Sequence[Floats | None], allow_gaps: bool
+    field: Field,
+    length_units: str,
+    side: int | None,
+    corners: Sequence[Floats | None],
+    allow_gaps: bool,
+    edges: str | None,
 ) -> Described:
     """The box's corners are in the code's unit of length."""
     mesh = field.mesh
@@ -66,6 +73,6 @@ def spherical_voxels(
     low, high = (None if corner is None else mesh.in_length_units(corner, length_units) for corner in corners)
     cubes = Cubes(radius, int(mesh.sizes_at(mesh.levels[-1])[axes[0]]), length_units, side, low, high)
     grids = [_grid(field, number, axes, length_units) for number in range(len(mesh.grids))]
-    voxels = Resampled(grids, cubes, (_RADIAL_SLACK * radius, _ANGULAR_SLACK, _ANGULAR_SLACK))
+    voxels = Resampled(grids, cubes, edges, (_RADIAL_SLACK * radius, _ANGULAR_SLACK, _ANGULAR_SLACK))
     voxels.warn_of_small_shells()
     return Described(LazyArray(cubes.shape, np.dtype(np.float64), voxels.__getitem__), axes=cubes.axes)

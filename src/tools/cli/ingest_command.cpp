@@ -72,6 +72,8 @@ void add_assembly_options(CLI::App& command, Json& assembly) {
   add(int(), "--side", "side", "Spherical: voxels along the box's longest side (two a shell, 64 to 1024)");
   add(Corner(), "--min", "low", "Spherical: the box's low corner (the sphere's)")->type_name("X,Y,Z");
   add(Corner(), "--max", "high", "Spherical: its high corner")->type_name("X,Y,Z");
+  add(std::string(), "--edges", "edges", "Spherical: voxels at the grid's edge keep a density's mass, or the values")
+      ->check(CLI::IsMember({"dilute", "fill"}));
 }
 
 void ingest(IngestOptions& options) {
