@@ -171,8 +171,8 @@ TEST_F(EndpointTest, AnonymousClientsCannotCrowdOutNodes) {
 
 TEST_F(EndpointTest, LoadersThatTogetherSendMoreThanIsHeldAtOnceAllGetThrough) {
   constexpr size_t kLoaders = 8;
-  Endpoint& holder = add_holder();
-  const Attachment block = Attachment::of(std::string(150 << 20, 'v'));
+  Endpoint& holder = add_holder({.anonymous_bytes = 64 << 20});
+  const Attachment block = Attachment::of(std::string(10 << 20, 'v'));
   std::vector<ConnectionPtr> loaders;
   let_guests_in(holder);
   while (loaders.size() < kLoaders) loaders.push_back(introduced(connect(add_guest(), holder)));

@@ -18,6 +18,9 @@ namespace dlvr {
 struct LinkSettings {
   double mbit_s = 0;  // The cap on all of the node's traffic, each way. 0 is none.
   double rtt_ms = 0;  // The round trip to nodes of other groups.
+  // For anonymous peers' messages that are arriving or being handled. A peer that finds it used up is not read from
+  // until its turn, so many loaders at once are slowed and not turned away.
+  size_t anonymous_bytes = size_t{1} << 30;
 };
 
 // One direction of a link: a token bucket, shared between flows by fair queueing, so that a small message passes the

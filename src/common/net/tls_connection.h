@@ -24,9 +24,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     asio::io_context& loop;
     Router router;
     Link link;
-    // For anonymous peers' messages that are arriving or being handled. A peer that finds it used up is not read from
-    // until its turn, so many loaders at once are slowed and not turned away.
-    Allowance anonymous_bytes{size_t{1} << 30};
+    Allowance anonymous_bytes{link.settings().anonymous_bytes};
     BulkGate bulk_gate;
     Scavenger::Crew scavengers;
     std::optional<UplinkMeter> uplink;  // Only a holder has one.
