@@ -56,10 +56,21 @@ After old images of the members and the gateways, a gateway answered from a dele
 until a pass has heard all but two groups, or enough holders to meet any deletion, or for 3 s. Counting those from the gateway's start alone was a mistake: after a power cut the holders often start later, and users were then let in a moment before the pass.
 So the 3 s begin again when enough holders have told of revoked tokens. The lease was the place for it, since every answer and the health check already go through it. A gateway that runs through the cold start is not held up, because it has its own proof of continuity.
 
+## Old images, put back twice
+
+The first images are from before a deletion that the recovery does not meet, and the dataset takes an upload. The second have the deletion, in the present epoch, and it dropped that upload too.
+The model test met this at seed 1,607. We first called it a limit, whose twin was a holder that slept through a deletion and a power cut. That was wrong: the holder of the upload has been in a generation that the second images never saw, and the sleeper has not.
+
+So the catalog lists its generations, and a holder notes the present one before it takes blocks of a dataset. A deletion drops nothing on a holder whose generation the catalog lacks. It hides the dataset instead.
+
+| question | chosen | not chosen |
+|---|---|---|
+| When does a holder note it? | With its first description, and before its first block in each generation. | At every cold start, for every dataset. That is a synced write for each dataset on each holder, while users wait. |
+| How does a deletion after a restore become final, when holders still have forgotten generations? | It lists those that its gateway has seen, since they are over by then. | Rewriting the holders' notes after a recovery. A deletion in the half second before that would have come back as a hidden dataset. |
+| Why not compare with the deletion's own generation alone? | | Every holder that slept from before a power cut until after a deletion would hand the admin its leftovers. |
+
 ## What is left
 
-- Old images are put back twice. The first set is from before a deletion that the recovery does not meet, because it was never confirmed or all who noted it are away, and the dataset takes an upload. The second set has the deletion, in the present epoch, which then drops that upload too.
-  Its twin is a holder that slept through a deletion and a power cut. The version vectors told the two apart, at the price of a write in each generation. The model test meets this at seed 1,607, and leaves it out.
 - While no holder at all is up after old images, the admin token still reads a deleted dataset's description and histogram. Its twin is a power cut with all holders down.
 - A drain cannot end while a hidden dataset has a block on record whose copies were all dropped. The drain's remark points to `dlvr hidden list`.
 
@@ -86,5 +97,5 @@ These still pass, but may prove nothing, because they accept a refused deletion 
   On two busy cores that failed `test_a_power_cut_leaves_a_deletion_final` in 2 of 9 runs, and in none of 9 once such an audit was repeated after 2 s.
 - **Two tests assumed the old rule.** One expected a deletion to be confirmed beside a hung holder in one of three groups, and now runs on while it is unsettled. The other lost the catalog before a returned holder had heard of a deletion, and so met a hidden dataset in 4 of 6 runs. It now waits for that.
   A model other than the author read both changes. No test now has leftovers and a successor of the same name together before a loss.
-- **A drain can stall, and still does.** When receipts overrule the record's time for a timestep, the holders with the losing time keep their note, and take no copies of that dataset. Replacing the note is safe only if the holder has no block from that timestep on, which the sender does not know.
-  `test_a_drain_files_no_block_under_another_time` used to require that the drain ends. That part is now a strict expected failure, so the times are no longer checked after a copy has really moved.
+- **A drain could stall.** When receipts overruled the record's time for a timestep, the holders with the losing time kept their note, and took no copies of that dataset. Replacing the note is safe only if the holder has no block from that timestep on, which the gateway cannot know.
+  It now names the timestep, and the holder decides.

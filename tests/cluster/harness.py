@@ -111,7 +111,7 @@ class Node:
         self.dir = Path(entry["dir"])
         self.config_file = Path(self.command[-1])
         self.log = cluster_dir / "logs" / f"{self.id}.log"
-        self._snapshot = cluster_dir / "snapshots" / self.id
+        self._snapshots = cluster_dir / "snapshots" / self.id
         self._child: subprocess.Popen[bytes] | None = None
         self._started = start_time_of(self.pid)  # Once it has ended, its id may go to another test's process.
 
@@ -165,19 +165,19 @@ class Node:
         wait_for(lambda: shutil.rmtree(self.dir) is None, f"{self.id}'s folder to go")
         self.dir.mkdir()
 
-    def snapshot(self) -> None:
+    def snapshot(self, label: str = "") -> None:
         """Copies its folder, for roll_back()."""
-        shutil.rmtree(self._snapshot, ignore_errors=True)
+        shutil.rmtree(self._snapshots / f"image-{label}", ignore_errors=True)
         self.pause()
         try:
-            shutil.copytree(self.dir, self._snapshot)
+            shutil.copytree(self.dir, self._snapshots / f"image-{label}")
         finally:
             self.resume()
 
-    def roll_back(self) -> None:
+    def roll_back(self, label: str = "") -> None:
         """Kills it, and puts the snapshot in place of its folder."""
         self.wipe()
-        shutil.copytree(self._snapshot, self.dir, dirs_exist_ok=True)
+        shutil.copytree(self._snapshots / f"image-{label}", self.dir, dirs_exist_ok=True)
 
     def metrics(self) -> dict[str, float]:
         """By name, with any labels as they are written: 'dlvr_holders{state="live"}'."""

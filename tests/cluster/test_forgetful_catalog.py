@@ -50,19 +50,19 @@ def restore_without_the_others(cluster: Cluster, holders: list[Node]) -> None:
     write_off(cluster, [holder for holder in cluster.holders if holder not in holders])
 
 
-def take_images(cluster: Cluster) -> None:
+def take_images(cluster: Cluster, label: str = "") -> None:
     for member in cluster.catalog:
-        member.snapshot()
+        member.snapshot(label)
 
 
-def put_images_back(cluster: Cluster, holders: list[Node]) -> None:
+def put_images_back(cluster: Cluster, holders: list[Node], label: str = "") -> None:
     """They look intact, and the gateways are wiped, so only holders can know. Only these are started."""
     for gateway in cluster.gateways:
         gateway.wipe()
     for holder in cluster.holders:
         holder.restart() if holder in holders else holder.kill()
     for member in cluster.catalog:
-        member.roll_back()
+        member.roll_back(label)
         dlvr("catalog", "--config", member.config_file, "--trust-disk")
     for node in cluster.catalog + cluster.gateways:
         node.restart()

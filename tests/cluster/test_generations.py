@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import contextlib
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -199,7 +197,7 @@ def test_nothing_is_taken_away_for_good_until_most_holders_know(start_cluster: S
     assert [cluster.call(*call).status for call in calls] == [404, 404, 200]
 
 
-def cluster_whose_later_holders_noted_another_time(start_cluster: StartCluster) -> Cluster:
+def test_a_drain_files_no_block_under_another_time(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
     assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
     take_images(cluster)
@@ -209,23 +207,9 @@ def cluster_whose_later_holders_noted_another_time(start_cluster: StartCluster) 
     assert append(cluster, 20).status == 200
     only_these_run(cluster, cluster.holders)
     cluster.run("recover", check=False)
-    return cluster
-
-
-def test_a_drain_files_no_block_under_another_time(start_cluster: StartCluster) -> None:
-    cluster = cluster_whose_later_holders_noted_another_time(start_cluster)
-    with contextlib.suppress(subprocess.TimeoutExpired):  # See the next test.
-        dlvr("drain", "--dir", cluster.dir, "h0", timeout_s=30)
-    was_refused = "lacks the dataset's description" in cluster.gateways[0].log.read_text()
-    assert was_refused or cluster.revoked() == ["h0"]
+    cluster.run("drain", "h0")
     cluster.run("recover", check=False)
     assert ready_times(cluster) == [10]
-
-
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="a note of another time is never replaced")
-def test_a_drain_ends_though_its_targets_noted_another_time(start_cluster: StartCluster) -> None:
-    cluster = cluster_whose_later_holders_noted_another_time(start_cluster)
-    dlvr("drain", "--dir", cluster.dir, "h0", timeout_s=30)
 
 
 def test_a_retirement_outlasts_a_restore(start_cluster: StartCluster) -> None:

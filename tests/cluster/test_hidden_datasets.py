@@ -207,6 +207,27 @@ def test_an_overruled_deletion_that_comes_back_destroys_nothing(
     noise.wait_until_whole()
 
 
+def test_a_deletion_in_old_images_drops_no_later_upload(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=6)
+    noise, first, others = Noise(cluster, side=2), cluster.holders[:3], cluster.holders[3:]
+    await_recovery(cluster)
+    take_images(cluster, "before")
+    delete_without(cluster, others)
+    take_images(cluster, "after")
+    put_images_back(cluster, others, "before")
+    write_off(cluster, first, "--power-cut")
+    assert noise.put(0) == 200
+
+    put_images_back(cluster, cluster.holders, "after")
+    cluster.run("recover")
+    await_audits(cluster)
+    assert hidden_names(cluster) == ["noise"]
+    cluster.run("hidden keep", "noise")
+    assert noise.get(0).status == 200
+    cluster.run("dataset delete", "noise")
+    await_no_blocks(cluster.holders)
+
+
 def test_keeping_a_dataset_overrules_no_later_deletion(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=3)
     noise = Noise(cluster, side=1).put_all()

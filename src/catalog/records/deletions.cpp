@@ -54,6 +54,11 @@ bool is_deleted_for_good(const Directory& directory, DatasetId dataset) {
   return found != directory.deleted.end() && found->second.has_epoch() && found->second.epoch() == directory.epoch;
 }
 
+bool may_predate(const Directory& directory, const record::Deletion& deletion, uint64_t generation) {
+  return generation != 0 && !directory.generations.contains(generation) &&
+         std::ranges::count(deletion.earlier_generations(), generation) == 0;
+}
+
 bool is_forgotten(const Directory& directory, const record::Deletion& deletion) {
   return !has_deletion(directory, deletion.dataset()) && !directory.has_overruled(deletion);
 }
@@ -68,9 +73,12 @@ void plan_forgetting(const DatasetEntry& dataset, Txn& txn) {
     txn.deletes.push_back(KeyRange::under(keys::of(table, dataset.id)));
 }
 
-void plan_deleting(const Directory& directory, DatasetId dataset, Txn& txn) {
+void plan_deleting(const Directory& directory, DatasetId dataset, const std::set<uint64_t>& seen, Txn& txn) {
   record::Deletion deletion = deletion_of(dataset, random_id());
   deletion.set_epoch(directory.epoch);
+  for (const uint64_t generation : seen) {
+    if (may_predate(directory, deletion, generation)) deletion.add_earlier_generations(generation);
+  }
   put(keys::kDeleted, deletion, txn);
   remove_records(directory, dataset, txn);
 }

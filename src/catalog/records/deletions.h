@@ -4,6 +4,9 @@
 // holder's note, drops no voxel. It hides the dataset, which stays on record under a name that no user can give, and
 // is repaired like any other until an admin deletes it or keeps it. Each deletion has a random id, so that keeping a
 // dataset overrules that deletion and no later one.
+//
+// Old images of the catalog can bring back a final deletion after the dataset has taken uploads in a generation that
+// they know nothing of. So a holder notes the generation before it takes blocks, and such a deletion only hides those.
 #pragma once
 
 #include "catalog/records/replica.h"
@@ -19,6 +22,12 @@ inline bool has_deletion(const Directory& directory, DatasetId dataset) {
 }
 // Whether holders are to drop all that they have of the dataset.
 bool is_deleted_for_good(const Directory& directory, DatasetId dataset);
+// What holders are to note before they take blocks.
+inline uint64_t generation_to_note(const Directory& directory) {
+  return directory.generations.contains(directory.generation) ? directory.generation : 0;
+}
+// Whether the deletion may be older than what a holder took in this generation.
+bool may_predate(const Directory& directory, const record::Deletion& deletion, uint64_t generation);
 // Whether the catalog neither has a deletion of that dataset, nor has overruled this one.
 bool is_forgotten(const Directory& directory, const record::Deletion& deletion);
 
@@ -27,8 +36,8 @@ std::string own_name(const DatasetEntry& dataset);
 
 // Takes a dataset and its blocks off the record. That is no deletion, so a recovery finds them again.
 void plan_forgetting(const DatasetEntry& dataset, Txn& txn);
-// For an admin's deletion.
-void plan_deleting(const Directory& directory, DatasetId dataset, Txn& txn);
+// For an admin's deletion, which comes after all the generations that are `seen`.
+void plan_deleting(const Directory& directory, DatasetId dataset, const std::set<uint64_t>& seen, Txn& txn);
 // For a forgotten one. Gives the revocation to record if it hides a dataset that is on record.
 std::optional<record::Revocation> plan_hiding(const Directory& directory, const record::Deletion& deletion, Txn& txn);
 // Puts a deleted dataset back on record as a hidden one, because holders still have blocks of it.

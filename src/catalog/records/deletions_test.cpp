@@ -57,7 +57,7 @@ class Deletions : public testing::Test {
 };
 
 TEST_F(Deletions, AnAdminsIsFinalOnlyInItsOwnEpoch) {
-  commit([&](Txn& txn) { plan_deleting(directory, kId, txn); });
+  commit([&](Txn& txn) { plan_deleting(directory, kId, {}, txn); });
   EXPECT_FALSE(directory.find(kId));
   commit(plan_check);
   EXPECT_TRUE(is_deleted_for_good(directory, kId));

@@ -35,6 +35,8 @@ inline const std::string kLost = kDirectory + "lost";  // Empty. It is recoverin
 inline const std::string kWriteOffs = kDirectory + "write-offs";  // record::WriteOffs
 // Random. It changes whenever the catalog may have gone back: see recovering.h.
 inline const std::string kGeneration = kDirectory + "generation";
+// + each generation that has begun, in decimal: empty. 0.5.0 and earlier did not list theirs.
+inline const std::string kGenerations = kDirectory + "generations/";
 // Random. It changes with each known loss. Until the first there is no such key, and the epoch is 0.
 inline const std::string kEpoch = kDirectory + "epoch";
 inline const std::string kEpochs = kDirectory + "epochs/";  // + each epoch that has begun, in decimal: empty

@@ -11,7 +11,11 @@ namespace dlvr {
 
 namespace {
 
-void plan_generation(Txn& txn) { txn.puts.push_back({keys::kGeneration, std::to_string(random_id())}); }
+void plan_generation(Txn& txn) {
+  const std::string generation = std::to_string(random_id());
+  txn.puts.push_back({keys::kGeneration, generation});
+  txn.puts.push_back({keys::kGenerations + generation});
+}
 
 void plan_going_back(Txn& txn) {
   for (const std::string& key : {keys::kRecovering, keys::kLost, keys::kNamesInDoubt, keys::kTokensVoid})

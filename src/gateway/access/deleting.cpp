@@ -35,7 +35,7 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
     if (!dataset || !directory.find(dataset->id)) return std::nullopt;
     permit.require_for(keys::kDatasets + name, directory);
-    plan_deleting(directory, dataset->id, txn);
+    plan_deleting(directory, dataset->id, context.notes.generations_seen(), txn);
     record::Revocation revocation;
     revocation.set_dataset(dataset->id);
     return revocation;
@@ -53,7 +53,7 @@ Async<> delete_hidden(Context& context, Revocations& revocations, DatasetId id, 
     if (!has_deletion(directory, id)) throw no_such_hidden_dataset();
     if (is_deleted_for_good(directory, id)) return;
     permit.require();
-    plan_deleting(directory, id, txn);
+    plan_deleting(directory, id, context.notes.generations_seen(), txn);
   };
   co_await edit_in_time(context.catalog, plan);
   co_await require_deletions_noted(context, revocations.session());

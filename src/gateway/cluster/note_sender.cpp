@@ -8,6 +8,7 @@
 #include "common/base/hash.h"
 #include "common/net/time_slice.h"
 #include "gateway/cluster/newcomers.h"
+#include "gateway/cluster/noted_times.h"
 #include "gateway/cluster/stand_in_name.h"
 
 namespace dlvr {
@@ -39,6 +40,12 @@ bool is_unused(const Directory& directory) { return directory.datasets.empty() &
 
 bool knows_as_overruled(const NotedDatasets& noted, DatasetId dataset, uint64_t deletion) {
   return noted.overruled.contains(dataset) && noted.overruled.at(dataset).contains(deletion);
+}
+
+bool has_outlived(const NotedDatasets& noted, const Directory& directory, const record::Deletion& deletion) {
+  const auto described = noted.described.find(deletion.dataset());
+  return knows_as_overruled(noted, deletion.dataset(), deletion.id()) ||
+         (described != noted.described.end() && may_predate(directory, deletion, described->second.generation));
 }
 
 // A holder that knows of another deletion, and that this one was overruled, knows of a later one. That must stay.
@@ -78,7 +85,8 @@ NotedDatasets NotedDatasets::of(const wire::NotedDatasets& noted) {
   for (const auto& [dataset, version] : noted.described()) {
     all.described[dataset] = {{version, value_or_zero(noted.edits(), dataset), value_or_zero(noted.fills(), dataset)},
                               value_or_zero(noted.times_digests(), dataset),
-                              value_or_zero(noted.name_checksums(), dataset)};
+                              value_or_zero(noted.name_checksums(), dataset),
+                              value_or_zero(noted.generations(), dataset)};
   }
   return all;
 }
@@ -110,6 +118,7 @@ NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::functi
 void NoteSender::follow_directory() {
   const Directory& directory = catalog_.directory();
   times_digests_.clear();
+  generations_seen_.insert(generation_to_note(directory));
   if (directory.recovering) {
     for (auto& [id, noted] : noted_) noted.is_refilled = false;
   }
@@ -138,10 +147,15 @@ bool NoteSender::has_other_times(const Noted::Description& noted, const DatasetE
   return digest->second != noted.times_digest;
 }
 
-bool NoteSender::describes(const Noted& noted, const DatasetEntry& dataset) {
+bool NoteSender::describes(const NotedDatasets& noted, const DatasetEntry& dataset) {
   const auto found = noted.described.find(dataset.id);
   return found != noted.described.end() && !growth_of(dataset).is_ahead_of(found->second.growth) &&
          !has_other_times(found->second, dataset);
+}
+
+bool NoteSender::is_ready_for_blocks(const NotedDatasets& noted, const DatasetEntry& dataset) {
+  const uint64_t generation = generation_to_note(catalog_.directory());
+  return describes(noted, dataset) && (generation == 0 || noted.described.at(dataset.id).generation == generation);
 }
 
 bool NoteSender::needs(const Noted& noted, const DatasetEntry& dataset) {
@@ -175,6 +189,7 @@ std::optional<wire::DatasetNote> NoteSender::note_for(const Noted& noted, const 
   if (!needs_description && !lacks_decision) return std::nullopt;
   wire::DatasetNote note = needs_description ? note_of(dataset) : wire::DatasetNote();
   note.set_id(dataset.id);
+  if (!noted.described.contains(dataset.id)) note.set_generation(generation_to_note(directory));
   if (hidden != directory.hidden.end()) {
     const uint64_t id = lacks_decision ? hidden->second.id() : noted.deletions.at(dataset.id);
     add_deletion(deletion_of(dataset.id, id), /*is_final=*/false, note);
@@ -183,19 +198,37 @@ std::optional<wire::DatasetNote> NoteSender::note_for(const Noted& noted, const 
   return note;
 }
 
+// Sends the generation, and replaces a note of other times if the holder has no block of those.
+Async<bool> NoteSender::make_ready_for_blocks(HolderId holder, DatasetPtr dataset) {
+  wire::KeepDatasetNotes request;
+  wire::DatasetNote& note = *request.add_notes();
+  if (!describes(noted_.at(holder), *dataset)) {
+    const std::optional<uint32_t> timestep = co_await first_other_time(roster_, holder, dataset);
+    if (!timestep || !is_sound_()) co_return false;
+    note = note_of(*dataset);
+    (*request.mutable_other_times_from())[dataset->id] = *timestep;
+  }
+  note.set_id(dataset->id);
+  note.set_generation(generation_to_note(catalog_.directory()));
+  const NotedDatasets noted = NotedDatasets::of(co_await send(holder, std::move(request)));
+  if (!is_ready_for_blocks(noted, *dataset)) co_return false;
+  if (noted_.contains(holder)) noted_.at(holder).described[dataset->id] = noted.described.at(dataset->id);
+  co_return true;
+}
+
 Async<bool> NoteSender::describe(HolderId holder, DatasetId dataset) {
-  const std::function send = [&] { return send_missing(holder); };
+  const std::function send_all = [&] { return send_missing(holder); };
   // Blocks of a dataset that has been deleted meanwhile are refused by the catalog.
   const auto must_send = [&] {
     const DatasetPtr entry = catalog_.directory().find(dataset);
     return entry && !(noted_.contains(holder) && describes(noted_.at(holder), *entry));
   };
   try {
-    while (must_send()) {
-      if (is_up_to_date(holder, catalog_.directory().edition)) co_return false;  // Its note is at odds.
-      co_await sending_.run_or_join(holder, send);
-    }
-    co_return true;
+    while (must_send() && !is_up_to_date(holder, catalog_.directory().edition))
+      co_await sending_.run_or_join(holder, send_all);
+    const DatasetPtr entry = catalog_.directory().find(dataset);
+    if (!entry || is_ready_for_blocks(noted_.at(holder), *entry)) co_return true;
+    co_return co_await make_ready_for_blocks(holder, entry);
   } catch (const Fault&) {
     co_return false;
   }
@@ -246,12 +279,11 @@ void NoteSender::note_refilled(HolderId holder) {
 Async<> NoteSender::spare_kept(HolderId holder, std::set<DatasetId>& deleted) {
   if (deleted.empty()) co_return;
   const wire::KeepDatasetNotes no_notes;
-  const auto reply = co_await roster_.call<wire::NotedDatasets>(holder, no_notes, Lane::control, kCallTimeout);
-  const NotedDatasets noted = NotedDatasets::of(reply.message);
+  const NotedDatasets noted = NotedDatasets::of(co_await send(holder, no_notes));
   const Directory& directory = catalog_.directory();
   std::erase_if(deleted, [&](DatasetId id) {
     return !is_deleted_for_good(directory, id) || noted.unreadable.contains(id) ||
-           knows_as_overruled(noted, id, directory.deleted.at(id).id());
+           has_outlived(noted, directory, directory.deleted.at(id));
   });
 }
 
@@ -276,7 +308,7 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   for (const auto& [dataset, deletion] : catalog_.directory().deleted) {
     // A catalog that was just restored may have yet to begin its epoch.
     const bool is_final = is_sound && is_deleted_for_good(catalog_.directory(), dataset) &&
-                          !knows_as_overruled(noted, dataset, deletion.id());
+                          !has_outlived(noted, catalog_.directory(), deletion);
     const bool is_known = knows(noted, deletion) && (!is_final || noted.deleted.contains(dataset));
     if (!is_known && may_add(dataset)) add_deletion(deletion, is_final, *request.add_notes());
   }
@@ -293,6 +325,13 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   return request;
 }
 
+Async<wire::NotedDatasets> NoteSender::send(HolderId holder, wire::KeepDatasetNotes request) {
+  const Lane lane = request.ByteSizeLong() <= kMaxControlBytes ? Lane::control : Lane::bulk;
+  auto reply = co_await roster_.call<wire::NotedDatasets>(holder, std::move(request), lane, kCallTimeout);
+  for (const auto& [dataset, generation] : reply.message.generations()) generations_seen_.insert(generation);
+  co_return std::move(reply.message);
+}
+
 // The first call on a connection sends nothing, and learns what the holder has.
 Async<> NoteSender::send_missing(HolderId holder) {
   const bool is_known = noted_.contains(holder);
@@ -303,11 +342,9 @@ Async<> NoteSender::send_missing(HolderId holder) {
   note_if_it_had_nothing();
   wire::KeepDatasetNotes request = is_known ? missing(noted_.at(holder)) : wire::KeepDatasetNotes();
   if (!is_known || request.ByteSizeLong() > 0) {
-    const Lane lane = request.ByteSizeLong() <= kMaxControlBytes ? Lane::control : Lane::bulk;
     const uint64_t holders_sent = request.holders().digest();
-    const auto reply = co_await roster_.call<wire::NotedDatasets>(holder, std::move(request), lane, kCallTimeout);
-    noted_[holder] = {NotedDatasets::of(reply.message),
-                      holders_sent != 0 ? holders_sent : reply.message.holders_digest()};
+    const wire::NotedDatasets reply = co_await send(holder, std::move(request));
+    noted_[holder] = {NotedDatasets::of(reply), holders_sent != 0 ? holders_sent : reply.holders_digest()};
     note_if_it_had_nothing();
   }
   if (Noted& noted = noted_.at(holder); missing(noted).ByteSizeLong() == 0)
@@ -327,9 +364,9 @@ void NoteSender::start_updates() {
 }
 
 Async<> NoteSender::update(HolderId holder) {
-  const std::function send = [&] { return send_missing(holder); };
+  const std::function send_all = [&] { return send_missing(holder); };
   try {
-    while (!is_up_to_date(holder, catalog_.directory().edition)) co_await sending_.run_or_join(holder, send);
+    while (!is_up_to_date(holder, catalog_.directory().edition)) co_await sending_.run_or_join(holder, send_all);
   } catch (const Fault& fault) {
     spdlog::debug("sending notes of datasets: {}", fault.what());
   }
@@ -387,13 +424,13 @@ Async<> NoteSender::introduce(HolderId holder) {
 
 // After a failure it is left to run().
 Async<> NoteSender::fill_in(HolderId holder, ConnectionPtr connection) {
-  const std::function send = [&] { return send_missing(holder); };
+  const std::function send_all = [&] { return send_missing(holder); };
   try {
     while (connection->is_open() && (!noted_.contains(holder) || noted_.at(holder).has_gaps)) {
       if (roster_.find(holder)->has_failed() || (noted_.contains(holder) && !is_sound_())) {
         co_await sleep_for(kLookAgain);
       } else {
-        co_await sending_.run_or_join(holder, send);
+        co_await sending_.run_or_join(holder, send_all);
       }
     }
     if (is_sound_()) co_await introduce(holder);

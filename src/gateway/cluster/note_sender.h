@@ -31,7 +31,7 @@ inline Growth growth_of(const wire::DatasetNote& note) {
 struct NotedDatasets {
   struct Description {
     Growth growth;
-    uint64_t times_digest = 0, name_checksum = 0;  // 0 if the holder has none.
+    uint64_t times_digest = 0, name_checksum = 0, generation = 0;  // 0 if the holder has none.
   };
 
   static NotedDatasets of(const wire::NotedDatasets& noted);
@@ -54,7 +54,8 @@ class NoteSender {
   NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge,
              std::function<bool()> is_sound);
 
-  // Whether the holder has synced the dataset's record. Sends it first, if need be.
+  // Whether the holder has synced the dataset's record and the generation, so that it may take blocks. Sends them
+  // first, if need be.
   Async<bool> describe(HolderId holder, DatasetId dataset);
 
   // Tells all holders of the datasets as they are now. Waits a moment at most, until all that are live know. Gives
@@ -69,8 +70,10 @@ class NoteSender {
   Async<> await_filled_in(Time deadline);  // The live holders.
   // An audit has found that the holder lacks no copy.
   void note_refilled(HolderId holder);
-  // Takes out of `deleted` the datasets whose deletions are not final, or that this holder knows to have been kept.
+  // Takes out of `deleted` the datasets whose deletions are not final, or that this holder's notes have outlived.
   Async<> spare_kept(HolderId holder, std::set<DatasetId>& deleted);
+  // All that this gateway has been in, or that holders have shown it.
+  const std::set<uint64_t>& generations_seen() const { return generations_seen_; }
 
  private:
   struct Noted : NotedDatasets {
@@ -81,7 +84,10 @@ class NoteSender {
 
   void follow_directory();
   bool has_other_times(const Noted::Description& noted, const DatasetEntry& dataset);
-  bool describes(const Noted& noted, const DatasetEntry& dataset);
+  bool describes(const NotedDatasets& noted, const DatasetEntry& dataset);
+  bool is_ready_for_blocks(const NotedDatasets& noted, const DatasetEntry& dataset);
+  Async<bool> make_ready_for_blocks(HolderId holder, DatasetPtr dataset);
+  Async<wire::NotedDatasets> send(HolderId holder, wire::KeepDatasetNotes request);
   bool needs(const Noted& noted, const DatasetEntry& dataset);
   std::optional<wire::DatasetNote> note_for(const Noted& noted, const DatasetEntry& dataset);
   bool is_up_to_date(HolderId holder, Revision edition) const;
@@ -104,6 +110,7 @@ class NoteSender {
   std::map<std::pair<DatasetId, uint32_t>, uint64_t> times_digests_;  // By dataset and version.
   std::string holders_;  // A wire::HolderList without its digest. It is encoded once for all of them.
   uint64_t holders_digest_ = 0;
+  std::set<uint64_t> generations_seen_;
   SingleFlight<HolderId> sending_;
   SingleFlight<int> introducing_;
   std::set<HolderId> updating_;

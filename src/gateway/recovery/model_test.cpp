@@ -43,6 +43,7 @@ struct Note {
   std::optional<uint64_t> epoch;  // Of the dataset, if it is described.
   std::optional<uint64_t> deletion;
   std::set<uint64_t> overruled;
+  uint64_t generation = 0;
 };
 
 struct ModelHolder {
@@ -203,13 +204,18 @@ class History {
     const std::vector<HolderId> homes = choose_homes();
     if (homes.size() < kCopies) return;
     spread();
-    for (const HolderId home : homes) holders_[home].copies.emplace(block, step_);
+    for (const HolderId home : homes) give(home, {block, step_});
     catalog_.blocks[block] = step_;
     require(!confirmed_.contains(block), "a saved block was replaced");
     const auto has_left = [this](HolderId home) { return drained_.contains(home); };
     require(has_written_off_ || !std::ranges::all_of(homes, has_left), "a block was saved on drained holders alone");
     confirmed_[block] = step_;
     first_homes_[block] = homes;
+  }
+
+  void give(HolderId holder, const std::pair<Block, Fingerprint>& copy) {
+    holders_[holder].copies.insert(copy);
+    holders_[holder].notes[copy.first.first].generation = generation_to_note(directory_);
   }
 
   std::vector<HolderId> choose_homes() {
@@ -229,6 +235,7 @@ class History {
     if (directory_.hidden.contains(id) && draw(2) == 0) return keep(id);
     record::Deletion& deletion = directory_.deleted[id] = deletion_of(id, step_);
     deletion.set_epoch(directory_.epoch);
+    for (const HolderId holder : up()) deletion.add_earlier_generations(holders_[holder].notes[id].generation);
     directory_.hidden.erase(id);
     catalog_.datasets.erase(id);
     std::erase_if(catalog_.blocks, [id](const auto& entry) { return entry.first.first == id; });
@@ -285,7 +292,7 @@ class History {
     return std::ranges::all_of(catalog_.blocks, [&](const auto& entry) {
       const std::pair copy(entry.first, entry.second);
       if (std::ranges::none_of(sources, [&](HolderId id) { return holders_[id].copies.contains(copy); })) return false;
-      for (const HolderId home : homes) holders_[home].copies.insert(copy);
+      for (const HolderId home : homes) give(home, copy);
       return true;
     });
   }
@@ -314,10 +321,6 @@ class History {
     catalog_ = one_of(backups_);
     has_images_ = draw(2) == 0;
     commit(has_images_ ? plan_check : plan_restore);
-    // Left out: see journal/hidden-deletions.md.
-    for (const auto& [id, deletion] : directory_.deleted) {
-      if (is_deleted_for_good(directory_, id)) in_images_.insert(deletion.id());
-    }
     switch_some();
   }
 
@@ -424,6 +427,7 @@ class History {
         if (note.epoch) found.described[{}].push_back(holder);
         if (note.epoch) epochs[id] = *note.epoch;
         if (note.deletion) found.deleted[holder] = *note.deletion;
+        found.generations.insert(note.generation);
         found.overruled.insert(note.overruled.begin(), note.overruled.end());
       }
       for (const auto& [block, content] : holders_[holder].copies) survey[block.first].timesteps[0].push_back(holder);
@@ -510,11 +514,11 @@ class History {
       Note& note = holder.notes[dataset];
       note.mark(deletion.id());
       if (!is_deleted_for_good(directory_, dataset) || note.overruled.contains(deletion.id())) continue;
+      if (rule_ != OldRule::recovered_deletion_destroys && may_predate(directory_, deletion, note.generation)) continue;
       note.epoch.reset();
       std::erase_if(holder.copies, [&](const auto& copy) {
         const bool is_dropped = copy.first.first == dataset;
-        require(!is_dropped || copy.second < deletion.id() || in_images_.contains(deletion.id()),
-                "a deletion destroyed a later upload");
+        require(!is_dropped || copy.second < deletion.id(), "a deletion destroyed a later upload");
         return is_dropped;
       });
     }
@@ -558,7 +562,6 @@ class History {
   std::map<Block, Fingerprint> confirmed_;
   std::map<Block, std::vector<HolderId>> first_homes_;
   std::set<DatasetId> deleted_;
-  std::set<uint64_t> in_images_;  // Deletions that old images have brought back as final.
   std::set<int> revoked_tokens_;
   Ids drained_;
   Ids barely_known_;         // They were admitted while older holders of under three groups were up.

@@ -65,11 +65,13 @@ bool has_forgotten_deletion(const Directory& directory, DatasetId id, const Hold
                              [&](const auto& note) { return is_forgotten(directory, deletion_of(id, note.second)); });
 }
 
-// Old images of the catalog can bring back the very epoch of a deletion that an admin has overruled since.
+// Old images of the catalog can bring back the very epoch of a deletion that was overruled or forgotten since.
 bool stays_deleted(const Directory& directory, DatasetId id, const HolderSurvey::OfDataset& found) {
   const auto deletion = directory.deleted.find(id);
   if (deletion == directory.deleted.end()) return false;
-  const bool is_final = is_deleted_for_good(directory, id) && !found.overruled.contains(deletion->second.id());
+  const auto is_later = [&](uint64_t generation) { return may_predate(directory, deletion->second, generation); };
+  const bool is_final = is_deleted_for_good(directory, id) && !found.overruled.contains(deletion->second.id()) &&
+                        std::ranges::none_of(found.generations, is_later);
   return is_final || found.timesteps.empty() || found.described.empty();
 }
 

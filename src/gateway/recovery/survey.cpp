@@ -32,6 +32,7 @@ Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   for (const auto& [dataset, deletion] : notes.deletions) survey.datasets[dataset].deleted[holder] = deletion;
   for (const auto& [dataset, ids] : notes.overruled) survey.datasets[dataset].overruled.insert(ids.begin(), ids.end());
   for (const auto& [dataset, note] : notes.described) {
+    survey.datasets[dataset].generations.insert(note.generation);
     if (!is_guessed(dataset, note.name_checksum))
       survey.datasets[dataset].described[{note.growth, note.times_digest}].push_back(holder);
   }

@@ -21,6 +21,7 @@ struct HolderSurvey {
     std::map<Version, std::vector<HolderId>> described;   // The holders whose notes say so.
     std::map<HolderId, uint64_t> deleted;                 // The id of the deletion that each knows of.
     std::set<uint64_t> overruled;                         // The ids of deletions that some know as overruled.
+    std::set<uint64_t> generations;                       // In which holders last took its blocks.
     std::map<uint32_t, std::vector<HolderId>> timesteps;  // The holders that have blocks of each.
   };
 

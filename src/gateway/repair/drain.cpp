@@ -14,11 +14,11 @@
 #include "gateway/access/retiring.h"
 #include "gateway/access/roll_call.h"
 #include "gateway/blocks/reading_back.h"
+#include "gateway/cluster/noted_times.h"
 #include "gateway/cluster/status.h"
 #include "gateway/repair/audit.h"
 #include "gateway/repair/copy_order.h"
 #include "gateway/repair/homes.h"
-#include "gateway/repair/noted_times.h"
 
 namespace dlvr {
 namespace {
@@ -112,6 +112,8 @@ Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId
     wire::DatasetNote& handed = *notes.add_notes() = note.message;
     handed.set_only_hides(handed.deleted());  // A holder's word neither ends a dataset nor overrules its deletion.
     handed.clear_overruled();
+    // The heir's own must not give way to one that any deletion would cover.
+    if (context.catalog.directory().generations.contains(handed.generation())) handed.clear_generation();
   } catch (const Fault& fault) {
     if (fault.kind != FaultKind::not_found) throw;
   }
@@ -278,7 +280,10 @@ Async<size_t> hand_on_all(Context& context, const Roster::Member& leaver, std::v
   if (legacies.empty()) co_return 0;
   const std::set<BlockKey> unwanted = co_await unwanted_on(context.roster, leaver.id());
   for (Legacy& legacy : legacies) {
-    const bool is_left_out = co_await knows_by_another_time(context, leaver.id(), legacy.copies.front().of);
+    const TimestepKey of = legacy.copies.front().of;
+    const std::optional<uint32_t> other =
+        co_await first_other_time(context.roster, leaver.id(), context.catalog.directory().find(of.dataset));
+    const bool is_left_out = other && *other <= of.timestep;
     std::erase_if(legacy.copies, [&](const BlockKey& key) { return is_left_out || unwanted.contains(key); });
   }
   std::erase_if(legacies, [](const Legacy& legacy) { return legacy.copies.empty(); });

@@ -23,12 +23,13 @@ bool describes_better(const wire::DatasetNote& told, const wire::DatasetNote& ow
   return theirs > ours || (theirs == ours && (told.fills() > own.fills() || told.name() != own.name()));
 }
 
-// The deletions in the note that results.
+// The deletions and the generation in the note that results.
 wire::DatasetNote decisions_of(const wire::DatasetNote& own, const wire::DatasetNote& told) {
   wire::DatasetNote note;
   std::set<uint64_t> overruled(own.overruled().begin(), own.overruled().end());
   overruled.insert(told.overruled().begin(), told.overruled().end());
   note.mutable_overruled()->Add(overruled.begin(), overruled.end());
+  note.set_generation(told.generation() != 0 ? told.generation() : own.generation());
   if (told.deleted() || (own.deleted() && !overrules(told, own.deletion()))) {
     const wire::DatasetNote& latest = told.deleted() ? told : own;
     note.set_deleted(true);
@@ -47,12 +48,12 @@ DatasetNotes::Outline DatasetNotes::outline_of(wire::DatasetNote note) {
   return {std::move(note), has_record};
 }
 
-void DatasetNotes::merge(const wire::DatasetNote& told) {
+void DatasetNotes::merge(const wire::DatasetNote& told, bool is_outdated) {
   const auto found = outlines_.find(told.id());
   const Outline own = found == outlines_.end() ? Outline() : found->second;
   const wire::DatasetNote decisions = decisions_of(own.note, told);
-  const bool takes_record =
-      !is_final_deletion(decisions) && !told.record().empty() && (!own.has_record || describes_better(told, own.note));
+  const bool takes_record = !is_final_deletion(decisions) && !told.record().empty() &&
+                            (!own.has_record || is_outdated || describes_better(told, own.note));
   if (!takes_record && decisions.SerializeAsString() == decisions_of({}, own.note).SerializeAsString()) return;
   wire::DatasetNote note;
   if (takes_record) {
@@ -66,6 +67,7 @@ void DatasetNotes::merge(const wire::DatasetNote& told) {
     }
   }
   note.set_id(told.id());
+  note.set_generation(decisions.generation());
   note.set_deleted(decisions.deleted());
   note.set_deletion(decisions.deletion());
   note.set_only_hides(decisions.only_hides());
@@ -103,11 +105,11 @@ void DatasetNotes::load_unread() {
   });
 }
 
-wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request) {
+wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request, const std::set<DatasetId>& outdated) {
   const std::lock_guard lock(mutex_);
   load_unread();
   for (const wire::DatasetNote& note : request.notes()) {
-    if (!unread_.contains(note.id()) || request.is_sound()) merge(note);
+    if (!unread_.contains(note.id()) || request.is_sound()) merge(note, outdated.contains(note.id()));
   }
   wire::NotedDatasets noted;
   noted.mutable_unreadable()->Add(unread_.begin(), unread_.end());
@@ -120,6 +122,7 @@ wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request) {
     (*noted.mutable_described())[dataset] = note.version();
     (*noted.mutable_name_checksums())[dataset] = checksum(std::as_bytes(std::span(note.name())));
     if (const uint64_t edits = from_wire(note.edits())) (*noted.mutable_edits())[dataset] = edits;
+    if (note.generation() != 0) (*noted.mutable_generations())[dataset] = note.generation();
     if (note.fills() != 0) (*noted.mutable_fills())[dataset] = note.fills();
     if (note.times_digest() != 0) (*noted.mutable_times_digests())[dataset] = note.times_digest();
   }

@@ -26,8 +26,9 @@ class DatasetNotes {
   bool take_damage() { return has_met_damage_.exchange(false); }
 
   // A description gives way to one that is ahead of it, or to a final deletion that is not known to be overruled. A
-  // deletion gives way to another, or to being overruled. Tries the unreadable notes again.
-  wire::NotedDatasets keep(const wire::KeepDatasetNotes& request);
+  // deletion gives way to another, or to being overruled. Tries the unreadable notes again. The descriptions of
+  // `outdated` give way to any.
+  wire::NotedDatasets keep(const wire::KeepDatasetNotes& request, const std::set<DatasetId>& outdated = {});
 
   // Throws a not_found Fault if it has no good note.
   wire::DatasetNote read(DatasetId dataset);
@@ -38,7 +39,7 @@ class DatasetNotes {
     bool has_record = false;
   };
   static Outline outline_of(wire::DatasetNote note);
-  void merge(const wire::DatasetNote& told);
+  void merge(const wire::DatasetNote& told, bool is_outdated);
   void load_unread();
 
   Disk& disk_;

@@ -25,6 +25,19 @@ wire::Geometry geometry_of(const Store& store, DatasetId dataset) {
   throw Fault(FaultKind::not_found, "absent", "the holder has no block of that dataset");
 }
 
+// A note of other times must stay while it is all that tells some block from the catalog's of the same timestep.
+std::set<DatasetId> outdated_descriptions(const Store& store, const wire::KeepDatasetNotes& request) {
+  std::set<DatasetId> outdated;
+  for (const auto& entry : request.other_times_from()) {
+    const auto is_of_other_time = [&](const BlockKey& key) {
+      return key.of.dataset == entry.first && key.of.timestep >= entry.second;
+    };
+    if (!store.datasets_with_damage().contains(entry.first) && std::ranges::none_of(store.blocks(), is_of_other_time))
+      outdated.insert(entry.first);
+  }
+  return outdated;
+}
+
 wire::BlockSummaries summarize_blocks(StorageWorkers& workers, const wire::SummarizeBlocks& request) {
   const Geometry geometry = from_wire(request.geometry());
   wire::BlockSummaries answer;
@@ -74,8 +87,8 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
       receipts_(workers.store.disk()),
       marks_(workers.store, from_seconds(node.config().policy.orphan_age_s),
              from_seconds(node.config().policy.set_aside_s)) {
-  serve<wire::KeepDatasetNotes>(node, workers, Work::notes, [this](const auto& call) {
-    wire::NotedDatasets noted = notes_.keep(call);
+  serve<wire::KeepDatasetNotes>(node, workers, Work::notes, [this, &store = workers.store](const auto& call) {
+    wire::NotedDatasets noted = notes_.keep(call, outdated_descriptions(store, call));
     if (call.has_holders()) holders_.keep(call.holders());
     noted.set_holders_digest(holders_.digest());
     receipts_.complete(noted);
