@@ -1,8 +1,11 @@
-add_library(score_truth STATIC plans.cpp truth.cpp views.cpp)
+add_library(score_truth STATIC plans.cpp rounding.cpp truth.cpp views.cpp)
 target_link_libraries(score_truth PUBLIC dlvr_composite dlvr_score dlvr_render dlvr_source Threads::Threads)
 
 add_executable(score_bench main.cpp)
 target_link_libraries(score_bench PRIVATE score_truth CLI11::CLI11)
+
+add_executable(bits_bench bits_bench.cpp)
+target_link_libraries(bits_bench PRIVATE score_truth CLI11::CLI11)
 
 if(BUILD_TESTING)
   add_executable(score_accuracy_test accuracy_test.cpp)

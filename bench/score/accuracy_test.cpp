@@ -4,6 +4,7 @@
 #include "../figures.h"
 #include "image/score/fewer_rays.h"
 #include "plans.h"
+#include "rounding.h"
 #include "tools/source/synthetic.h"
 #include "truth.h"
 #include "views.h"
@@ -52,6 +53,18 @@ TEST(Score, PredictsWhatFewerRaysLose) {
     }
   }
   EXPECT_LT(std::sqrt(squared_misses / count), 3);
+}
+
+// Too much hope spoils a picture, and too little only reads a few bits more.
+TEST(Score, IsNotTooHopefulOfFewerBits) {
+  for (const char* field : {"nova", "narrow", "floor", "medium"}) {
+    for (const auto& [view, bits, expected, drawn] :
+         measure_rounding(rounded_fields().at(field), {.side = 96, .block = 32, .image = 64, .views = 12, .seed = 5})) {
+      SCOPED_TRACE(std::string(field) + ", " + view + ", " + std::to_string(bits));
+      EXPECT_LT(psnr(expected), psnr(drawn) + 8);
+      EXPECT_GT(psnr(expected), psnr(drawn) - 22);
+    }
+  }
 }
 
 // Their outlines are sharp however smooth the field is, and a frame's worst pixels lie on them.

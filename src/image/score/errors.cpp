@@ -63,11 +63,7 @@ struct Contrast {
 };
 
 Contrast find_contrast(const BandOptics& optics, const Clumps& clumps) {
-  ByBand dimming;
-  for (int band = 0; band < kBands; ++band) {
-    dimming[band] = 1 / (1 + kDimmingByMean * clumps.mean_depth + kDimmingByClump * clumps.excess_depth[band] +
-                         kDimmingByBand * optics.opacity[band]);
-  }
+  const ByBand dimming = dimming_of(optics, clumps);
   Contrast contrast;
   Float4 below{};
   for (int band = 0; band < kBands; ++band) {
@@ -129,6 +125,15 @@ Float4 drift_of(const Unpacked& deviation, const BandOptics& optics, const Contr
 }
 
 }  // namespace
+
+ByBand dimming_of(const BandOptics& optics, const Clumps& clumps) {
+  ByBand dimming;
+  for (int band = 0; band < kBands; ++band) {
+    dimming[band] = 1 / (1 + kDimmingByMean * clumps.mean_depth + kDimmingByClump * clumps.excess_depth[band] +
+                         kDimmingByBand * optics.opacity[band]);
+  }
+  return dimming;
+}
 
 // Here and in error_of(), the correlation of two bands is taken to be the product of those between them.
 Clumps find_clumps(const Summary& summary, const BandOptics& optics, float mean_depth) {

@@ -13,6 +13,9 @@ struct Clumps {
 
 Clumps find_clumps(const Summary& summary, const BandOptics& optics, float mean_depth);
 
+// The share of a change in each band's light that is left by what else its rays meet in the block.
+ByBand dimming_of(const BandOptics& optics, const Clumps& clumps);
+
 // The squared colour error that coarsening causes, for each block edge of ray. More opacity both adds light and hides
 // what lies behind, so the error depends on the colour there.
 struct LevelErrors {

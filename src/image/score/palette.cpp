@@ -71,7 +71,16 @@ std::vector<Interval> widest_gaps(const std::vector<Interval>& shaded, Scale sca
 
 double within_floats(double value) { return std::clamp<double>(value, -FLT_MAX, FLT_MAX); }
 
+Float4 light_of(const std::array<double, 5>& moments) {
+  return Float4{static_cast<float>(moments[0]), static_cast<float>(moments[1]), static_cast<float>(moments[2]),
+                static_cast<float>(moments[3])};
+}
+
 }  // namespace
+
+Float4 light_at(const Transfer& transfer, double value, double block_length) {
+  return light_of(moments_at(transfer, value, block_length));
+}
 
 Palette::Palette(const Transfer& transfer, double block_length)
     : scale_(transfer.scale),
@@ -151,9 +160,7 @@ BandOptics Palette::over_bands(const Summary& summary) const {
       for (size_t n = 0; n < mean.size(); ++n) mean[n] = (above[n] - below[n]) * per_width[band];
     }
     below = above;
-    const Float4 light{static_cast<float>(mean[0]), static_cast<float>(mean[1]), static_cast<float>(mean[2]),
-                       static_cast<float>(mean[3])};
-    optics.light[band] = smaller(larger(light, Float4{}), Float4{} + kMostDepthPerBlock);
+    optics.light[band] = smaller(larger(light_of(mean), Float4{}), Float4{} + kMostDepthPerBlock);
     optics.opacity[band] = optics.light[band][3];
     squares[band] = mean[4];
   }

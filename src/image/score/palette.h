@@ -22,10 +22,12 @@ struct BandOptics {
   ByBand slopes;  // How many of the transfer function's slopes with an opacity start in it.
 };
 
+// As BandOptics::light, of one value. `block_length` is a block's edge in the dataset's units.
+Float4 light_at(const Transfer& transfer, double value, double block_length);
+
 // A transfer function, ready to be averaged over bands.
 class Palette {
  public:
-  // `block_length` is a block's edge in the dataset's units.
   Palette(const Transfer& transfer, double block_length);
 
   // Whether the opacity is zero from `low` to `high`. Exact.

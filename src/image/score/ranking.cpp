@@ -102,6 +102,7 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
       layout.has_surfaces ? Float4{} : exact.of(listed.box.at, summary, look.sensitivity, footprint.rays);
   RankedBlock block{.id = listed.id,
                     .effort = predict_effort(footprint, fullness, exact_share, layout),
+                    .weight = bounded(to_picture),
                     .seen = bounded(predict_seen(footprint, fullness, layout.block_edge))};
   const Float4 errors = look.errors.in_front_of(setting.behind, setting.heading);
   for (Level level = 1; level < kLevels; ++level) {

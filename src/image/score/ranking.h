@@ -21,8 +21,9 @@ struct RankedBlock {
   std::array<float, kLevels> error{};
   float missing_error = 0;              // The same if it were left out. A rough upper estimate.
   std::array<float, kLevels> effort{};  // By level: the expected effort (common/volume/effort.h), without packing.
-  float pixels = 0;                     // How many pixels it is expected to tint.
-  float seen = 1;                       // The share of its level-0 tiles that the view is expected to need.
+  float weight = 0;  // What a squared colour error of 1 for each block edge of ray would add to that error.
+  float pixels = 0;  // How many pixels it is expected to tint.
+  float seen = 1;    // The share of its level-0 tiles that the view is expected to need.
   uint16_t first_stripe = 0, end_stripe = 0;  // Every stripe that it can touch lies in this range.
   float pitch = 1;                            // Between neighbouring pixels' rays there, in voxels.
   float thinness = 0;                         // Of the ray caster's cells that hold opacity, the share that is clear.
