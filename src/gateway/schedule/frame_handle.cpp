@@ -45,11 +45,13 @@ bool FrameHandle::keep_place(const RankedView& ranked_view, Time now) {
   const RayGrid grid = frame_.request.needs_every_ray() ? 0 : ranked_view.sparsest_grid();
   const Duration lacking = scheduler_.delivery_.admit(frame_.id, ranked_view.ranking(), 0, grid, {}, now);
   scheduler_.update_times(frame_);
-  return !scheduler_.refuse_in_time(frame_, lacking, {}, now);
+  return frame_.is_shown || !scheduler_.ends_for(frame_, Shortfall{Shortfall::link, lacking}, now);
 }
 
-bool FrameHandle::refuse(Time now) {
-  return scheduler_.refuse_in_time(frame_, times().finish - now, times().finish - times().arrived, now);
+bool FrameHandle::refuse_unless_it_has_over(Duration time, Time now) {
+  const Duration own = times().finish - times().arrived;
+  return own < time + time / 4 &&
+         scheduler_.ends_for(frame_, Shortfall{Shortfall::holders, times().finish - now, own}, now);
 }
 
 bool FrameHandle::give(const GivenPicture& given, Png png, Time now) {

@@ -45,8 +45,8 @@ class FrameHandle {
 
   // Reserves its place on the way out, or refuses it. Gives false if it has done that.
   bool keep_place(const RankedView& ranked_view, Time now);
-  // Refuses it as one whose sketch has failed, unless that would be late. Tells whether it has.
-  bool refuse(Time now);
+  // Holders could not draw its view in this time. Refuses it, unless it has clearly more. Tells whether it has.
+  bool refuse_unless_it_has_over(Duration time, Time now);
   // Makes this the PNG that it keeps, unless its way out does not allow that. None of its own may be in the making.
   bool give(const GivenPicture& given, Png png, Time now);
   // Shows that PNG as a preview, and keeps time for a larger one.

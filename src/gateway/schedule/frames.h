@@ -21,6 +21,8 @@ class FrameSink : public ClientLink {
   virtual void refused(std::optional<int64_t> seq, int retry_limit_ms) = 0;
   // A 503 too: blocks are not where this gateway remembers them, and it cannot ask the catalog.
   virtual void refused_from_memory(std::optional<int64_t> seq) { refused(seq, 0); }
+  // Comes just before a refusal, if it is because holders cannot draw the view in this time.
+  virtual void note_too_slow_for(Duration /*time*/) {}
   virtual void superseded(int64_t seq) = 0;
 };
 

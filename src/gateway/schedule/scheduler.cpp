@@ -12,10 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// While its loop takes this long to come round, even to plan a frame would make the others late. With only a few
-// frames, the lag is not their doing. It takes many for a refusal that would be late itself.
-constexpr Duration kUnbearableLag = 60ms;
-constexpr size_t kFewFrames = 4, kManyFrames = 64;
 // Holders' backlogs can show cancelled work until their next heartbeat.
 constexpr Duration kCancelledWorkShows = kTellingSilence;
 
@@ -77,10 +73,7 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   update_times(frame);
   frame.refine_from = stream.pace.note_request(arrived, frame.times.finish - arrived);
   stream.frames.push_back(frame.id);
-  const size_t bearable = delivery_.can_refuse(frame.id, now) ? kFewFrames : kManyFrames;
-  if (delivery_.lag() > kUnbearableLag && frames_.size() > bearable && frame.request.limit_ms <= kLongestInteractiveMs)
-    return refuse(frame, kLongestInteractiveMs * 1ms, {}, now);
-  start_if_due(frame, now);
+  if (!ends_for(frame, shortfall_on_arrival(frame), now)) start_if_due(frame, now);
 }
 
 // An outdated view that has begun and has shown nothing yet finishes its sketch, so that a dragging user sees pictures.
@@ -167,7 +160,8 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
     if (const std::optional<Time> end = delivery_.begin_trial(id, lacking, needed, now))
       frame->trial = {*end, std::exchange(lacking, 0s) + for_larger};
   }
-  if (refuse_in_time(*frame, lacking, needed, now)) return;
+  const Shortfall::Cause cause = needed > lacking ? Shortfall::holders : Shortfall::link;
+  if (ends_for(*frame, Shortfall{cause, lacking, needed}, now)) return;
   frame->is_forced = lacking > 0s;
 
   Seconds demand = sketch.demand;
@@ -216,24 +210,14 @@ void Scheduler::tick(Time now) {
   for (auto next = frames_.begin(); next != frames_.end();) {
     Frame& frame = next++->second;
     update_times(frame);
-    const Duration waited = now - frame.times.arrived;
-    // A picture can no longer be in time, but a notice can.
-    const bool is_last_moment = now + Reserve::kSafety / 2 >= delivery_.due(frame.id);
-    if (frame.trial && (now >= frame.trial->end || is_outdated(frame))) {
-      refuse(frame, {}, waited, now);
-    } else if (is_last_moment && is_outdated(frame)) {
+    if (is_last_moment(frame, now) && is_outdated(frame)) {
       supersede(frame);
-    } else if (is_last_moment && !frame.work && !delivery_.has_png(frame.id)) {
-      give_up(frame, now);
-    } else if (!frame.has_started) {
-      start_if_due(frame, now);
     } else if (frame.work) {
       frame.work->tick(now);
       refine(frame, now);
       advance(frame, now);
-    } else if (now + 4 * kTick >= delivery_.last_refusal(frame.id)) {
-      // Its ranking has taken this long, and its drawing will take no less.
-      refuse_in_time(frame, now + waited - frame.times.finish, 2 * waited, now);
+    } else if (!ends_for(frame, shortfall_before_work(frame, now), now) && !frame.has_started) {
+      start_if_due(frame, now);
     }
   }
   deliver(now);
@@ -262,25 +246,17 @@ void Scheduler::advance(Frame& frame, Time now) {
   FrameWork& work = *frame.work;
   send_orders(frame);
   const bool has_png = delivery_.has_png(frame.id);
-  if (work.sketch_lacks_places()) return refuse_from_memory(frame, now);
-  if (const std::optional<Duration> needed = work.failing_sketch()) {
-    const Duration lacking = std::max(frame.times.arrived + *needed, now + *needed / 2) - frame.times.finish;
-    if (refuse_in_time(frame, std::max(lacking, frame.times.finish - now), *needed, now)) return;
-  }
-  // This is the last moment at which it can end without holes.
-  if (!has_png && work.is_sketch_overdue(now) && delivery_.can_refuse(frame.id, now) &&
-      !delivery_.can_refuse(frame.id, now + 2 * kTick)) {
-    const Duration age = now - frame.times.arrived, limit = frame.request.limit_ms * 1ms;
-    const bool is_lost = age > limit || work.is_sketch_behind(limit, now) || work.sketch_lacks_receipts(now);
-    if (is_lost && refuse_in_time(frame, age, age, now)) return;
-  }
+  if (ends_for(frame, shortfall_at_work(frame, now), now)) return;
+  const auto give_up = [&] {
+    ends_for(frame, Shortfall::of_time_up(Shortfall::holders, now - frame.times.arrived), now);
+  };
   if (std::optional<Picture> picture = work.take_picture(now)) {
     // Holes that no fault explains are not shown if the frame has another way to end, or should have had one.
     const bool is_unfinished = picture->has_holes && picture->has_timeouts && !has_png;
-    if (is_unfinished && (is_needless(frame) || delivery_.can_refuse(frame.id, now))) return give_up(frame, now);
+    if (is_unfinished && (is_needless(frame) || delivery_.can_refuse(frame.id, now))) return give_up();
     if (is_unfinished && frame.is_forced) {
       work.note_png(false, 0, now);
-      if (work.is_over()) give_up(frame, now);
+      if (work.is_over()) give_up();
       return;
     }
     frame.composing = {picture->cuts.grid, picture->cuts.is_coarsest() && !has_png, now, picture->has_timeouts,
@@ -290,7 +266,7 @@ void Scheduler::advance(Frame& frame, Time now) {
     picture->manifest.seq = frame.seq;
     host_.compose(frame.id, std::move(*picture));
   } else if (work.is_over() && !has_png) {
-    return give_up(frame, now);
+    return give_up();
   } else if (work.is_over() && !is_outdated(frame)) {
     work.cancel_all();
     delivery_.finish(frame.id);
@@ -306,19 +282,13 @@ void Scheduler::composed(FrameId id, Png png, Time now) {
   const bool draws_on = frame->times.last_joined && frame->composing.has_timeouts;
   const bool fails_trial = std::exchange(frame->trial, {}) && !delivery_.make_room(id, png.bytes, now);
   const bool is_kept = !draws_on && delivery_.put(id, std::move(png), frame->composing, now);
-  if (fails_trial)
-    return refuse(*frame, std::max<Duration>(delivery_.lateness(id, now), 0s), now - frame->times.arrived, now);
   if (is_kept) note_timing("kept frame={}", id);
   frame->work->note_png(is_kept, ray_error, now);
   Stream& stream = streams_.at(frame->stream);
   stream.last_view = frame->request.view;
   stream.last_bias = frame->work->bias();
   update_times(*frame);
-  // A sketch's size was a guess. If it is far too large, even a late refusal is of more use, since it names a limit.
-  const Duration lateness = is_outdated(*frame) || frame->is_shown ? 0s : delivery_.lateness(id, now);
-  if (std::min(lateness, delivery_.time_for_larger_png(id)) > kGraceMs * 1ms && !policy_.one_level)
-    return refuse(*frame, lateness, now - frame->times.arrived, now);
-  if (refuse_in_time(*frame, lateness, now - frame->times.arrived, now)) return;
+  if (ends_for(*frame, shortfall_of_png(*frame, fails_trial, now), now)) return;
   // A first picture does not wait for the next plan, unless that may show it to be the last.
   const bool is_first = frame->seq && !frame->is_shown && frame->composing.is_sketch;
   if (!is_first) refine(*frame, now);
@@ -362,50 +332,6 @@ void Scheduler::send_orders(Frame& frame) {
   for (auto& [to, tasks] : outgoing.tasks)
     host_.order(to.first, {frame.id, subject_of(frame, to.second), std::move(tasks), false, fleet_.prices.market()});
   for (const auto& [holder, tasks] : outgoing.cancels) host_.cancel(holder, frame.id, tasks);
-}
-
-// Refuses a frame that lacks time, unless the refusal itself would be late. Tells whether it has.
-bool Scheduler::refuse_in_time(Frame& frame, Duration lacking, Duration needed, Time now) {
-  if (lacking <= 0s || policy_.one_level || !delivery_.can_refuse(frame.id, now)) return false;
-  refuse(frame, lacking, needed, now);
-  return true;
-}
-
-// An outdated view, whose stream has had an answer since it came, and since any that it stands in for.
-bool Scheduler::is_needless(const Frame& frame) const {
-  const Stream& stream = streams_.at(frame.stream);
-  return is_outdated(frame) && stream.answered > std::max(frame.times.arrived, stream.last_superseded);
-}
-
-// Ends a frame that has no true picture to show.
-void Scheduler::give_up(Frame& frame, Time now) {
-  if (is_needless(frame)) return supersede(frame);
-  refuse(frame, now - frame.times.arrived, now - frame.times.arrived, now);
-}
-
-// The limit that it suggests allows for the sketch to take far longer than it seems to need, and to be twice as large.
-void Scheduler::refuse(Frame& frame, Duration lacking, Duration needed, Time now) {
-  spdlog::debug("refused after {} ms: the sketch needs {} ms, {} ms too many", (now - frame.times.arrived) / 1ms,
-                needed / 1ms, lacking / 1ms);
-  Stream& stream = streams_.at(frame.stream);
-  stream.answered = now;
-  if (frame.trial) lacking += frame.trial->lacking;
-  const Duration more = lacking + 4 * needed + delivery_.time_for_larger_png(frame.id);
-  const int64_t retry_limit_ms = frame.request.limit_ms + more / 1ms + 50;
-  const std::optional<int64_t> seq = frame.seq;
-  const bool has_longest = frame.request.limit_ms == kMaxLimitMs;
-  if (frame.work) frame.work->withdraw_sketch(now);
-  end(frame);
-  stream.sink->refused(seq, has_longest ? 0 : std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
-}
-
-// Even late, this is of more use than holes that blame healthy holders: clients take it to another gateway.
-void Scheduler::refuse_from_memory(Frame& frame, Time now) {
-  Stream& stream = streams_.at(frame.stream);
-  stream.answered = now;
-  const std::optional<int64_t> seq = frame.seq;
-  end(frame);
-  stream.sink->refused_from_memory(seq);
 }
 
 void Scheduler::supersede(Frame& frame) {

@@ -25,6 +25,18 @@ class SchedulerHost {
   virtual void compose(FrameId frame, Picture picture) = 0;
 };
 
+// Why a frame cannot have a whole picture in time.
+struct Shortfall {
+  enum Cause : uint8_t { gateway, holders, link, catalog };
+
+  // It has had this long, and has no true picture to show.
+  static Shortfall of_time_up(Cause cause, Duration age) { return {cause, age, age, true}; }
+
+  Cause cause = holders;
+  Duration lacking{}, needed{};  // Of its limit, and for its sketch. A forecast counts only if it lacks any.
+  bool is_certain = false;       // Otherwise it is a forecast, and ends the frame only while a refusal is in time.
+};
+
 class Scheduler {
  public:
   // While there are frames, tick this often. Otherwise ten times a second will do.
@@ -100,7 +112,10 @@ class Scheduler {
 
   Frame* find(FrameId frame);
   bool is_outdated(const Frame& frame) const { return streams_.at(frame.stream).newest != frame.id; }
-  bool is_needless(const Frame& frame) const;
+  // A picture can no longer be in time, but a notice can.
+  bool is_last_moment(const Frame& frame, Time now) const {
+    return now + Reserve::kSafety / 2 >= delivery_.due(frame.id);
+  }
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
   FrameWork::Terms terms_of(const Frame& frame, Style style) const;
@@ -111,12 +126,17 @@ class Scheduler {
   void deliver(Time now);
   static const std::shared_ptr<const Subject>& subject_of(Frame& frame, RayGrid grid);
   void send_orders(Frame& frame);
-  bool refuse_in_time(Frame& frame, Duration lacking, Duration needed, Time now);
-  void give_up(Frame& frame, Time now);
-  void refuse(Frame& frame, Duration lacking, Duration needed, Time now);
-  void refuse_from_memory(Frame& frame, Time now);
   void supersede(Frame& frame);
   void end(Frame& frame);
+
+  // These are in refusals.cpp.
+  std::optional<Shortfall> shortfall_on_arrival(const Frame& frame) const;
+  std::optional<Shortfall> shortfall_before_work(const Frame& frame, Time now) const;
+  std::optional<Shortfall> shortfall_at_work(const Frame& frame, Time now) const;
+  std::optional<Shortfall> shortfall_of_png(const Frame& frame, bool has_failed_trial, Time now) const;
+  bool is_needless(const Frame& frame) const;
+  // The only place that refuses a frame. Tells whether it has ended.
+  bool ends_for(Frame& frame, const std::optional<Shortfall>& shortfall, Time now);
 
   SchedulerHost& host_;
   const SchedulePolicy policy_;

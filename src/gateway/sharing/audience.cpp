@@ -84,10 +84,9 @@ void Audience::step(FrameId id, bool& may_plan, Time now) {
   std::optional<FrameHandle> frame = FrameHandle::of(scheduler_, id);
   if (!frame) return;
   const auto leader = members_.find(member.leader);
-  const bool leader_was_refused =
-      leader != members_.end() && scheduler_.has_ended(member.leader) && !leader->second.held;
-  // Without the catalog, it may not have been for time.
-  if (leader_was_refused && !member.held && !timestep_.is_from_memory() && frame->refuse(now)) return;
+  const std::optional<Duration> too_short =
+      leader == members_.end() ? std::nullopt : leader->second.stand_in->too_short();
+  if (too_short && !member.held && frame->refuse_unless_it_has_over(*too_short, now)) return;
   if (!member.is_idle || follow(id, now)) {
     if (std::exchange(member.has_news, false) && !member.held->given().is_last()) frame->expect_better(now);
     return;

@@ -364,6 +364,19 @@ TEST_F(Sharers, AllAreRefusedInTimeIfTheHoldersHandTheSketchBack) {
     EXPECT_THAT(client->got, ElementsAre(testing::Field(&Received::kind, Received::refusal)));
 }
 
+// A busy client answers pings late, and its link then seems to leave no time.
+TEST_F(Sharers, ALinkThatSeemsToNarrowGetsNoOtherUserRefused) {
+  add_test_holders(scheduler.fleet(), 5e5);
+  Client &busy = ask(), &other = ask();
+  busy.bytes_per_s = 55e3;
+  run(100ms, none_answers);
+  const FrameId leader = sent.at(0).frame;
+  run(20ms,
+      [&](const SentTask& task) { return task.frame == leader ? std::optional(ResultKind::declined) : std::nullopt; });
+  run(2100ms, all_draw);
+  EXPECT_THAT(other.last().levels, Each(testing::Ne(kMissing)));
+}
+
 class RandomSharers : public Sharers, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSharers, testing::Range(0, 60));
 

@@ -18,12 +18,15 @@ class StandInClient : private FrameSink {
   ~StandInClient() override { scheduler_.close(stream_); }
 
   StreamId stream() const { return stream_; }
+  // The time that holders could not draw its frame in, if it was refused for that. Other causes are its own.
+  std::optional<Duration> too_short() const { return too_short_; }
 
  private:
   static constexpr size_t kTimedBytes = 1 << 20;
 
   void frame(std::optional<int64_t>, bool, std::string) override {}
   void refused(std::optional<int64_t>, int) override {}
+  void note_too_slow_for(Duration time) override { too_short_ = time; }
   void superseded(int64_t) override {}
   Duration time_to_send(size_t bytes) const override { return trip_ + from_seconds(s_per_byte_ * bytes); }
   Duration time_to_drain() const override { return {}; }
@@ -32,6 +35,7 @@ class StandInClient : private FrameSink {
   Scheduler& scheduler_;
   const Duration trip_;
   const double s_per_byte_, shared_bytes_per_s_;
+  std::optional<Duration> too_short_;
   const StreamId stream_;
 };
 
