@@ -65,6 +65,7 @@ struct NodeConfig {
     double scrub_period_s = 14 * 86400;    // How often a holder reads back all that it has.
     // How many holders have each coarse region whose finest level is 1, 2 and 3.
     std::string region_copies = "3,10,110";
+    int64_t part_copies = 2;           // How many have each rounded part of a large block. More copies get fewer bits.
     std::string schedule = "default";  // See docs/internals/scheduling.md.
   } policy;
 
@@ -128,6 +129,7 @@ void for_each_key(Config& config, Visit visit) {
   visit("catalog.peers", config.catalog.peers);
   visit("policy.cluster_edge", config.policy.cluster_edge);
   visit("policy.region_copies", config.policy.region_copies);
+  visit("policy.part_copies", config.policy.part_copies);
   visit("policy.scrub_period_s", config.policy.scrub_period_s);
   visit("policy.repair_grace_s", config.policy.repair_grace_s);
   visit("policy.part_time_grace_s", config.policy.part_time_grace_s);

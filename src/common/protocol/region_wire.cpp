@@ -7,7 +7,7 @@
 namespace dlvr {
 namespace {
 
-// In one message. A corner may take one byte on the wire, and takes 32 in memory.
+// In one message. A corner may take one byte on the wire, and takes 40 in memory.
 constexpr size_t kMostRegions = 4 << 20;
 
 void add_runs(std::span<const RegionKey> regions, google::protobuf::RepeatedPtrField<wire::RegionRun>& runs) {
@@ -23,6 +23,7 @@ void add_runs(std::span<const RegionKey> regions, google::protobuf::RepeatedPtrF
       run.set_content(region.content);
     }
     runs.rbegin()->add_corners(region.corner);
+    if (region.is_bundle()) runs.rbegin()->mutable_bits()->push_back(region.bits);
     last = &region;
   }
 }
@@ -43,9 +44,14 @@ std::vector<RegionKey> from_wire(const google::protobuf::RepeatedPtrField<wire::
   std::vector<RegionKey> keys;
   keys.reserve(count);
   for (const wire::RegionRun& run : runs) {
-    require_wire(run.finest() >= 1 && run.finest() <= kCoarsest, "region");
-    for (const BlockId corner : run.corners())
-      keys.push_back({{run.dataset(), run.timestep()}, static_cast<Level>(run.finest()), corner, run.content()});
+    require_wire(run.finest() >= 0 && run.finest() <= kCoarsest, "region");
+    RegionKey key{{run.dataset(), run.timestep()}, static_cast<Level>(run.finest()), 0, run.content()};
+    require_wire(std::ssize(run.bits()) == (key.is_bundle() ? run.corners_size() : 0), "list of bits");
+    for (int n = 0; n < run.corners_size(); ++n) {
+      key.corner = run.corners(n);
+      if (key.is_bundle()) key.bits = static_cast<int8_t>(run.bits()[n]);
+      keys.push_back(key);
+    }
   }
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
   return keys;

@@ -17,8 +17,17 @@ TEST(RegionWire, RegionsThatDifferInAnyPartComeBackSorted) {
   EXPECT_EQ(message.added_size(), 5);
 }
 
+TEST(RegionWire, BundlesKeepTheirBitsWithinOneRun) {
+  const std::vector<RegionKey> bundles = {{{1, 0}, 0, 3, 5, 6}, {{1, 0}, 0, 4, 5, 0}, {{1, 0}, 0, 9, 5, 12}};
+  wire::Regions message = announcement_of(bundles);
+  EXPECT_EQ(message.added_size(), 1);
+  EXPECT_EQ(from_wire(message.added()), bundles);
+  message.mutable_added(0)->mutable_bits()->pop_back();
+  EXPECT_THROW(from_wire(message.added()), Fault);
+}
+
 TEST(RegionWire, RefusesAnotherLevelAndAFlood) {
-  const std::vector<RegionKey> one = {{{1, 0}, 0, 0, 5}};
+  const std::vector<RegionKey> one = {{{1, 0}, 4, 0, 5}};
   wire::Regions message = announcement_of(one);
   EXPECT_THROW(from_wire(message.added()), Fault);
   message.mutable_added(0)->set_finest(1);

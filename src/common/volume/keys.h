@@ -1,4 +1,4 @@
-// The two things that a holder keeps: whole blocks, and coarse copies of regions.
+// What a holder keeps: whole blocks, and as a cache, coarse regions and rounded parts of blocks.
 #pragma once
 
 #include <algorithm>
@@ -27,12 +27,24 @@ inline Fingerprint content_of(std::span<const Fingerprint> blocks) { return chec
 
 // Levels `finest` to 3 of an aligned cube of region_edge() blocks, each level as one array. A region is made from
 // saved blocks, which never change. It can be made again, and never counts as a saved copy.
+// With a `finest` of 0 it names a bundle of parts (see bundles.h), which is placed and announced in the same way.
 struct RegionKey {
+  bool is_bundle() const { return finest == 0; }
+
   TimestepKey of;
   Level finest = 1;
-  BlockId corner = 0;       // Its lowest block.
+  BlockId corner = 0;       // Its lowest block, or a bundle's number.
   Fingerprint content = 0;  // Of its timestep, which can be saved again with other voxels after a catalog restore.
+  int8_t bits = 0;          // The most that a bundle can be drawn with. Its builder chooses them, so orders have 0.
   auto operator<=>(const RegionKey&) const = default;
+};
+
+// One octant of a block, in a bundle.
+struct PartKey {
+  TimestepKey of;
+  BlockId block = 0;
+  int octant = 0;
+  Fingerprint content = 0;  // As in RegionKey.
 };
 
 // In blocks. A region's finest level is at most 256 voxels a side.

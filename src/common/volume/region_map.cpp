@@ -99,6 +99,8 @@ RegionMap::Holders RegionMap::holders(const RegionKey& region) {
   const auto number = numbers_.find(RegionSetKey::around(region));
   if (number == numbers_.end()) return current;
   Set& set = sets_[number->second];
+  if (const auto bits = set.bits.find(region.corner); bits != set.bits.end() && bits->second < region.bits)
+    return current;
   set.last_question = ++questions_;
   if (set.index.empty()) {
     make_room_to_index(set);
@@ -159,7 +161,12 @@ RegionMap::List RegionMap::number_added(std::span<const RegionKey> regions) {
   List entries;
   entries.reserve(regions.size());
   for (const auto& [number, run] : runs) {
-    for (const RegionKey& region : run) entries.push_back(entry_of(number, region.corner));
+    for (const RegionKey& region : run) {
+      entries.push_back(entry_of(number, region.corner));
+      if (!region.is_bundle()) continue;
+      int8_t& bits = sets_[number].bits.try_emplace(region.corner, region.bits).first->second;
+      bits = std::min(bits, region.bits);
+    }
   }
   return as_set(std::move(entries));
 }

@@ -53,7 +53,7 @@ class RegionMap {
   // Quickest if each list is sorted.
   void announce(HolderId holder, std::span<const RegionKey> added, std::span<const RegionKey> removed);
 
-  // In the order in which they were first heard.
+  // In the order in which they were first heard. A bundle has none if it has fewer bits than the key.
   Holders holders(const RegionKey& region);
 
   // For these, a holder keeps its regions until it has announced otherwise.
@@ -67,6 +67,7 @@ class RegionMap {
     RegionSetKey key;
     size_t copies = 0;
     uint64_t last_question = 0;
+    boost::unordered_flat_map<BlockId, int8_t> bits;  // By bundle: the fewest that any copy was announced with.
     // By corner, and then by rank. Empty until it is asked for.
     boost::unordered_flat_map<BlockId, boost::container::small_vector<HolderId, 4>> index;
   };

@@ -30,6 +30,20 @@ TEST(RegionMap, CountsEachCopyOnce) {
   EXPECT_THAT(map.sets(), IsEmpty());
 }
 
+TEST(RegionMap, OffersABundleOnlyForBitsThatAllItsCopiesHave) {
+  const auto bundle = [](BlockId number, int8_t bits) { return RegionKey{{1, 0}, 0, number, 7, bits}; };
+  RegionMap map;
+  map.announce(4, Keys{bundle(0, 9), bundle(1, 0)}, {});
+  EXPECT_THAT(map.holders(bundle(0, 9)), ElementsAre(4));
+  EXPECT_THAT(map.holders(bundle(0, 12)), IsEmpty());
+  EXPECT_THAT(map.holders(bundle(1, 2)), IsEmpty());
+  map.announce(5, Keys{bundle(0, 6)}, {});
+  EXPECT_THAT(map.holders(bundle(0, 9)), IsEmpty());
+  EXPECT_THAT(map.holders(bundle(0, 4)), ElementsAre(4, 5));
+  map.announce(4, {}, Keys{bundle(0, 0)});
+  EXPECT_THAT(map.holders(bundle(0, 4)), ElementsAre(5));
+}
+
 TEST(RegionMap, ItsMemoryLevelsOffWhileTimestepsAreViewedInTurn) {
   constexpr uint32_t kTimesteps = 1200, kRegions = 4096;
   RegionMap map;

@@ -35,7 +35,7 @@ class RegionQueue {
 
   bool has_set(const TimestepKey& of, Level finest) const;
   // Those of this set and of the coarser ones.
-  size_t regions(Level finest = 1) const;
+  size_t regions(Level finest = 0) const;
 
  private:
   struct Entry {
