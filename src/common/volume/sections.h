@@ -17,4 +17,8 @@ constexpr int sections_for(int bits) {
   return static_cast<int>(std::ranges::lower_bound(kSectionBits, bits) - kSectionBits.begin()) + 1;
 }
 
+// About what share of a rough tile's bytes they are. Holders and gateways count reading in this unit, so an error in it
+// matters only where frames differ in their bits.
+constexpr double read_share(int bits) { return (kSectionBits[sections_for(bits) - 1] + 0.5) / (kEveryBit + 0.5); }
+
 }  // namespace dlvr

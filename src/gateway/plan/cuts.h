@@ -1,5 +1,5 @@
-// How many rays a pass casts, and which level each block gets. Under the order rule that is three cut points in the
-// ranking.
+// How many rays a pass casts, from how many bits, and which level each block gets. Under the order rule that is three
+// cut points in the ranking.
 #pragma once
 
 #include "gateway/plan/read_demand.h"
@@ -10,6 +10,7 @@ struct Cuts {
   // The blocks before ends[L] are at level L or finer. It never falls. All zero is level 3 throughout.
   std::array<Rank, kCoarsest> ends{};
   RayGrid grid = 0;
+  int bits = kEveryBit;  // Like the grid, they hold for all of a picture, its backups included.
 
   Level level(Rank rank) const { return (rank >= ends[0]) + (rank >= ends[1]) + (rank >= ends[2]); }
   bool is_coarsest() const { return ends.back() == 0; }
@@ -32,6 +33,9 @@ struct CutTerms {
   std::array<double, kRayGrids> risk{};  // The error that late pieces are expected to add.
   std::vector<Cuts> most = std::vector(kRayGrids, Cuts::all_at(0));  // By grid.
   ReadDemand reads;                                                  // May be empty.
+  // For BitOptions::choose. The reads run parallel to its options, but for every bit.
+  int most_bits = kEveryBit;
+  std::vector<ReadDemand> rounded_reads;
 };
 
 struct CutChoice {

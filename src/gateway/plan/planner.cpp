@@ -37,7 +37,7 @@ PassPlan Planner::plan(const Cuts& cuts, const PassTerms& terms) const {
 
 double Planner::error_of(const Cuts& cuts) const {
   const std::vector<RankedView::Mark>& marks = ranked_view_.marks();
-  double error = marks.back().error_with(cuts.grid, kCoarsest, bias_.ray_error);
+  double error = marks.back().error_with(cuts.grid, kCoarsest, bias_.ray_error) + bits_.error_of(cuts.bits);
   for (Level level = 0; level < kCoarsest; ++level) {
     const RankedView::Mark& mark = *--std::ranges::upper_bound(marks, cuts.ends[level], {}, &RankedView::Mark::rank);
     error +=
@@ -59,7 +59,7 @@ bool Planner::note_ray_error(const Cuts& cuts, double measured) {
 Seconds Planner::demand_of_full_detail() const {
   CutTerms terms = cut_terms({});
   terms.tariff.room.fill(HUGE_VAL);
-  return choose(terms).demand;
+  return choose_cuts(ranked_view_, *fleet_.rates.of(ranked_view_.style()), terms).demand;
 }
 
 Cuts Planner::best_cuts(const Tariff& tariff) const {
@@ -69,15 +69,19 @@ Cuts Planner::best_cuts(const Tariff& tariff) const {
 }
 
 CutChoice Planner::choose(const CutTerms& terms) const {
-  return choose_cuts(ranked_view_, *fleet_.rates.of(ranked_view_.style()), terms);
+  return bits_.choose(ranked_view_, *fleet_.rates.of(ranked_view_.style()), terms);
 }
 
 CutTerms Planner::cut_terms(const Tariff& tariff) const {
   const double capacity = fleet_.capacity();
-  return {.tariff = tariff,
-          .costs = {bias_.effort / capacity, 1, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()},
-          .ray_weight = bias_.ray_error,
-          .reads = read_demand(ranked_view_, timestep_, fleet_)};
+  CutTerms terms{.tariff = tariff,
+                 .costs = {bias_.effort / capacity, 1, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()},
+                 .ray_weight = bias_.ray_error,
+                 .reads = read_demand(ranked_view_, timestep_, fleet_)};
+  for (const auto& [bits, error] : bits_.all()) {
+    if (bits < kEveryBit) terms.rounded_reads.push_back(read_demand(ranked_view_, timestep_, fleet_, bits));
+  }
+  return terms;
 }
 
 // The more of the time a piece needs, the less there is for a second try, and the likelier it ends a level coarser.
@@ -140,11 +144,18 @@ std::optional<PassPlan> Planner::plan_better(double error, const Tariff& tariff,
     plan.trials = trial;
     const std::optional<Rank> late = first_too_late(plan, pass);
     spdlog::debug(
-        "trial {}: grid {}, cuts {} of {} for an error of {:.1f}, taking {:.3f} s and not {:.3f}, at prices {:.0f}; {} "
+        "trial {}: grid {}, {} bits, cuts {} of {} for an error of {:.1f}, taking {:.3f} s and not {:.3f}, at prices "
+        "{:.0f}; {} "
         "risky, late from {}",
-        trial, grid, fmt::join(choice.cuts.ends, " "), ranked_view_.ranking().size(), choice.error,
+        trial, grid, choice.cuts.bits, fmt::join(choice.cuts.ends, " "), ranked_view_.ranking().size(), choice.error,
         fmt::join(plan.demand, " "), fmt::join(choice.demand, " "), fmt::join(tariff.price, " "),
         std::ranges::count_if(plan.assignments, &Assignment::risky), late ? int64_t{*late} : -1);
+    if (const std::optional<int> fewer = late ? bits_.to_save_time(choice) : std::nullopt) {
+      terms.most_bits = *fewer;
+      choice = choose(terms);
+      --trial;  // It has told nothing of the levels.
+      continue;
+    }
     if (late) {
       // A lower cut also lightens the pieces before it, so the first trials go only half of the way.
       const Level level = std::min<Level>(choice.cuts.level(*late), kCoarsest - 1);

@@ -3,18 +3,20 @@
 
 #include <optional>
 
+#include "gateway/plan/bits.h"
 #include "gateway/plan/cover.h"
 
 namespace dlvr {
 
 class Planner {
  public:
-  Planner(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet, ViewBias bias = {})
-      : ranked_view_(ranked_view), timestep_(timestep), fleet_(fleet), bias_(bias) {}
+  Planner(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet, ViewBias bias = {},
+          BitOptions bits = BitOptions())
+      : ranked_view_(ranked_view), timestep_(timestep), fleet_(fleet), bias_(bias), bits_(std::move(bits)) {}
 
   PassPlan plan(const Cuts& cuts, const PassTerms& terms) const;
-  // The best grid and cuts that the tariff allows and the holders can meet, if they are worth replacing a picture with
-  // this error.
+  // The best grid, bits and cuts that the tariff allows and the holders can meet, if they are worth replacing a picture
+  // with this error.
   std::optional<PassPlan> plan_better(double error, const Tariff& tariff, RayGrid densest, RayGrid sparsest,
                                       const PassTerms& terms) const;
   // What the tariff allows, whether or not the holders can meet it.
@@ -26,6 +28,7 @@ class Planner {
   bool note_ray_error(const Cuts& cuts, double measured);
   void set_effort_bias(double factor) { bias_.effort = factor; }
   const ViewBias& bias() const { return bias_; }
+  const BitOptions& bits() const { return bits_; }
   Seconds demand_of_full_detail() const;
 
  private:
@@ -38,6 +41,7 @@ class Planner {
   const ReadyTimestep& timestep_;
   const FleetModel& fleet_;
   ViewBias bias_;
+  BitOptions bits_;
 };
 
 }  // namespace dlvr

@@ -30,11 +30,12 @@ std::optional<Forecast> RequestPredictor::next_after(const TimestepKey& asked, T
 }
 
 std::map<HolderId, std::vector<Task>> plan_reading(const RankedView& ranked_view, const ReadyTimestep& timestep,
-                                                   const FleetModel& fleet, Duration limit, Duration within, Time now) {
+                                                   const FleetModel& fleet, Duration limit, Duration within, Time now,
+                                                   const BitOptions& bits) {
   const double limit_s = to_seconds(limit);
   Tariff tariff = fleet.tariff(Priority::normal, limit_s / 2, limit_s, false, now);
   tariff.room[kDisks] = std::max(to_seconds(within), limit_s);
-  const Planner planner(ranked_view, timestep, fleet);
+  const Planner planner(ranked_view, timestep, fleet, {}, bits);
   const Cuts cuts = planner.best_cuts(tariff);
   if (cuts.is_coarsest()) return {};
 
@@ -47,7 +48,7 @@ std::map<HolderId, std::vector<Task>> plan_reading(const RankedView& ranked_view
     if (sharing.shares.empty()) continue;
     Share share = std::ranges::max(sharing.shares, {}, &Share::disk_seconds);
     if ((share.cold.empty() && share.disk_seconds < kLeastDiskSeconds) || !share.lenders.empty()) continue;
-    const PieceEstimate with_every_ray = assigner.estimate(estimate.piece, {cuts.ends});
+    const PieceEstimate with_every_ray = assigner.estimate(estimate.piece, {cuts.ends, 0, cuts.bits});
     share.stripes = with_every_ray.stripes;
     tasks[share.by.holder].push_back(assigner.task_for(with_every_ray, assigner.levels_of(estimate), share));
     tasks[share.by.holder].back().time_left = 2 * std::max(within, kDragHorizon);

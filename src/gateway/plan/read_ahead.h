@@ -29,6 +29,7 @@ class RequestPredictor {
 // Each holder's tasks in the pass that a frame with this limit would buy, if the disks had `within` more for it.
 // Those that need no disk are left out. They last for twice that time.
 std::map<HolderId, std::vector<Task>> plan_reading(const RankedView& ranked_view, const ReadyTimestep& timestep,
-                                                   const FleetModel& fleet, Duration limit, Duration within, Time now);
+                                                   const FleetModel& fleet, Duration limit, Duration within, Time now,
+                                                   const BitOptions& bits = BitOptions());
 
 }  // namespace dlvr

@@ -12,10 +12,11 @@ struct BlockReading {
 };
 
 // By level. A holder's speed is both its share of the blocks and the weight of its disk.
-std::array<BlockReading, kCoarsest> reading_per_block(const Geometry& geometry, const FleetModel& fleet) {
+std::array<BlockReading, kCoarsest> reading_per_block(const Geometry& geometry, const FleetModel& fleet, int bits) {
   const double capacity = fleet.capacity();
   std::array<double, kCoarsest> bytes{};
-  for (Level level = 0; level < kCoarsest; ++level) bytes[level] = full_brick_bytes(geometry, 0, level);
+  for (Level level = 0; level < kCoarsest; ++level)
+    bytes[level] = read_share(bits) * full_brick_bytes(geometry, 0, level);
   std::array<BlockReading, kCoarsest> per_block;
   for (const HolderModel& holder : fleet.holders()) {
     const double share = holder.standing == Standing::well ? holder.speed / capacity : 0;
@@ -41,14 +42,15 @@ bool is_in_memory(const ReadyTimestep& timestep, BlockId block, Level level, con
 
 }  // namespace
 
-ReadDemand read_demand(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet) {
+ReadDemand read_demand(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet,
+                       int bits) {
   const std::vector<RankedView::Mark>& marks = ranked_view.marks();
   const Geometry& geometry = timestep.facts->geometry;
   ReadDemand demand(marks.size());
   Level large_levels = 0;
   while (large_levels < kCoarsest && may_be_large(geometry, 0, large_levels)) ++large_levels;
   if (large_levels == 0) return demand;
-  const std::array per_block = reading_per_block(geometry, fleet);
+  const std::array per_block = reading_per_block(geometry, fleet, bits);
   for (size_t n = 1; n < marks.size(); ++n) {
     const Rank first = marks[n - 1].rank, count = marks[n].rank - first, samples = std::min(count, kSamplesPerMark);
     demand[n] = demand[n - 1];

@@ -1,6 +1,7 @@
 // What a view's blocks would take to read and decode at each level, given what their holders have in memory.
 #pragma once
 
+#include "common/volume/sections.h"
 #include "gateway/plan/fleet_model.h"
 #include "gateway/plan/ranked_view.h"
 #include "image/score/timestep.h"
@@ -18,6 +19,7 @@ struct Reading {
 using ReadDemand = std::vector<std::array<Reading, kLevels>>;
 
 // All zero for small blocks, which holders do not list.
-ReadDemand read_demand(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet);
+ReadDemand read_demand(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet,
+                       int bits = kEveryBit);
 
 }  // namespace dlvr

@@ -28,8 +28,8 @@ constexpr double kClearGain = 1.05;
 FrameWork::FrameWork(PassContext context, const SchedulePolicy& policy, Terms terms)
     : frame_(std::move(context)),
       policy_(policy),
-      terms_(terms),
-      planner_(*frame_.ranked_view, frame_.timestep, frame_.fleet, terms.bias) {}
+      terms_(std::move(terms)),
+      planner_(*frame_.ranked_view, frame_.timestep, frame_.fleet, terms_.bias, terms_.bits) {}
 
 RayGrid FrameWork::sparsest() const {
   const RayGrid most = terms_.every_ray ? 0 : frame_.ranked_view->sparsest_grid();
@@ -41,6 +41,7 @@ PassPlan FrameWork::plan_sketch(Time now) const {
   const PassTerms terms = terms_for(is_flood ? background(now) : Priority::urgent, now);
   Cuts cuts = Cuts::all_at(policy_.one_level.value_or(kCoarsest));
   cuts.grid = policy_.one_grid ? sparsest() : std::min(frame_.ranked_view->sketch_grid(), sparsest());
+  cuts.bits = terms_.bits.for_sketch(planner_.error_of(cuts));
   PassPlan plan = planner_.plan(cuts, terms);
   if (cuts.grid < sparsest() && now + 2 * time_needed(plan, now) + FrameTimes::kHiccup > frame_.times.finish) {
     cuts.grid = sparsest();
@@ -133,8 +134,9 @@ double FrameWork::error_now() const {
 }
 
 bool FrameWork::is_worth_drawing(const Cuts& cuts, const Shown& shown) const {
-  if (!shown.is_adopted) return cuts != shown.cuts;
-  const bool has_full_detail = cuts.grid == 0 && cuts.level(ranking().size() - 1) == 0;
+  if (!shown.is_adopted && (cuts.ends != shown.cuts.ends || cuts.grid != shown.cuts.grid)) return true;
+  const bool has_full_detail = cuts.grid == 0 && cuts.bits == kEveryBit && cuts.level(ranking().size() - 1) == 0;
+  if (!shown.is_adopted && cuts.bits <= shown.cuts.bits) return false;
   return has_full_detail || kClearGain * (planner_.error_of(cuts) + 1) < error_of(shown) + 1;
 }
 
@@ -145,7 +147,8 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
   densest_ = policy_.one_grid ? sparsest() : std::min(densest, sparsest());
   const Shown now_shown = kept_.value_or(Shown{sketch_cuts_});
   const bool has_all =
-      ranking().empty() || (now_shown.cuts.level(ranking().size() - 1) == 0 && now_shown.cuts.grid <= densest_);
+      ranking().empty() || (now_shown.cuts.level(ranking().size() - 1) == 0 && now_shown.cuts.grid <= densest_ &&
+                            now_shown.cuts.bits >= terms_.bits.most());
   if (has_all || policy_.one_level || now >= times.rescue() || frame_.passes >= kMostPasses) return std::nullopt;
 
   // After another frame's picture, it plans what it would have drawn alone.
@@ -225,7 +228,7 @@ void FrameWork::tick(Time now) {
   if (sketch_ && sketch_cuts_.grid < sparsest() && has_time && sketch_->is_failing()) {
     const Priority priority = sketch_->plan().priority;
     withdraw_sketch(now);
-    begin_sketch(planner_.plan({.grid = sparsest()}, terms_for(priority, now)), now);
+    begin_sketch(planner_.plan({.grid = sparsest(), .bits = sketch_cuts_.bits}, terms_for(priority, now)), now);
   }
   // To mend such a pass would flood holders with retries, and keep them from others' sketches.
   if (finer_ && finer_->is_failing()) {
@@ -285,8 +288,7 @@ Picture FrameWork::hand_over(Picture picture, bool is_sketch) {
   taken_ = {picture.cuts,      picture.added_error, picture.error_of_holes,
             picture.has_holes, is_sketch,           picture.has_timeouts};
   Manifest& manifest = picture.manifest;
-  if (manifest.fewer_rays || std::ranges::any_of(manifest.levels, [](Level level) { return level != 0; }))
-    manifest.limited_by = limited_by(manifest, picture.cuts.grid);
+  if (!manifest.has_full_detail()) manifest.limited_by = limited_by(manifest, picture.cuts.grid);
   return picture;
 }
 

@@ -15,6 +15,7 @@ class FrameWork {
     bool is_patient = false;  // It can wait for interactive frames.
     int others = 0;           // The frames of the same user that it comes behind.
     ViewBias bias;            // As a view much like it has shown.
+    BitOptions bits = BitOptions();
   };
 
   FrameWork(PassContext context, const SchedulePolicy& policy, Terms terms);

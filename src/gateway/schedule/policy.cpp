@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/fault.h"
+#include "common/view/bits.h"
 
 namespace dlvr {
 namespace {
@@ -46,6 +47,10 @@ bool apply(const std::string& word, SchedulePolicy& policy) {
     policy.one_grid = static_cast<RayGrid>(grid);
     return true;
   }
+  if (double bits = 0; is("bits:", kEveryBit, bits) && bits >= kFewestBits) {
+    policy.one_bits = static_cast<int>(bits);
+    return true;
+  }
   if (word == "no-hedging") {
     policy.hedges = false;
     return true;
@@ -66,7 +71,7 @@ SchedulePolicy parse_policy(const std::string& text) {
     if (!apply(word, policy)) {
       throw Fault(FaultKind::bad_input, "bad_config",
                   "policy.schedule: '" + word +
-                      "' is not default, no-hedging, level:N, grid:N, or NAME:N for a number of the scheduler");
+                      "' is not default, no-hedging, level:N, grid:N, bits:N, or NAME:N for a number of the scheduler");
     }
   }
   return policy;

@@ -13,6 +13,7 @@ struct SchedulePolicy {
   bool hedges = true;               // A baseline, if not: work that is still out is never doubled.
   std::optional<Level> one_level;   // A baseline: every block at this level, waiting for all of them.
   std::optional<RayGrid> one_grid;  // A baseline: every frame that allows it has this grid, or its sparsest.
+  std::optional<int> one_bits;      // A baseline: every frame that allows it has these bits, or its fewest.
   Tuning tuning;
 };
 

@@ -1,0 +1,56 @@
+#include "gateway/plan/bits.h"
+
+#include <algorithm>
+
+namespace dlvr {
+namespace {
+
+// A picture with a mean squared error of 1 has 48 dB.
+constexpr double kNegligibleError = 0.15, kSlightError = 1.5;
+constexpr double kShareOfSketchError = 0.05, kShareOfLateError = 0.25;
+
+}  // namespace
+
+BitOptions::BitOptions(const BitErrors& errors) {
+  for (int n = 0; n + 1 < kSections && (options_.empty() || options_.back().error > kNegligibleError); ++n) {
+    if (std::isfinite(errors[n])) options_.push_back({kSectionBits[n], errors[n]});
+  }
+  options_.emplace_back();
+}
+
+double BitOptions::error_of(int bits) const {
+  const auto found = std::ranges::find(options_, bits, &Option::bits);
+  return found == options_.end() ? 0 : found->error;
+}
+
+int BitOptions::for_sketch(double error) const {
+  const auto shows = [&](const Option& option) { return option.error > kSlightError + kShareOfSketchError * error; };
+  return std::ranges::find_if_not(options_, shows)->bits;
+}
+
+std::optional<int> BitOptions::to_save_time(const CutChoice& late) const {
+  const auto tried = std::ranges::find(options_, late.cuts.bits, &Option::bits);
+  if (tried == options_.begin() || tried[-1].error - tried->error > kSlightError + kShareOfLateError * late.error)
+    return std::nullopt;
+  return tried[-1].bits;
+}
+
+CutChoice BitOptions::choose(const RankedView& ranked_view, const Rates& rates, const CutTerms& terms) const {
+  if (options_.front().bits == kEveryBit) return choose_cuts(ranked_view, rates, terms);
+  CutChoice best{.loss = HUGE_VAL};
+  CutTerms own = terms;
+  // From the most bits down, so that all are taken where they cost nothing, and large errors are never looked at.
+  for (size_t n = options_.size(); n-- > 0;) {
+    const auto [bits, error] = options_[n];
+    if (terms.tariff.harm(error) > best.loss) break;
+    if (bits > terms.most_bits && n > 0) continue;
+    if (bits < kEveryBit) own.reads = terms.rounded_reads.at(n);
+    for (RayGrid grid = 0; grid < kRayGrids; ++grid) own.risk[grid] = terms.risk[grid] + error;
+    CutChoice other = choose_cuts(ranked_view, rates, own);
+    other.cuts.bits = bits;
+    if (other.loss < best.loss) best = other;
+  }
+  return best;
+}
+
+}  // namespace dlvr
