@@ -8,6 +8,7 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/region_wire.h"
 #include "common/protocol/report_wire.h"
+#include "common/protocol/task_blocks.h"
 #include "image/composite/codec.h"
 #include "image/composite/packed_stripe.h"
 #include "image/score/projection.h"
@@ -57,11 +58,11 @@ PixelRect rect_of(const Subject& subject, const Task& task) {
       subject.geometry,
       {.width = view.rays().width, .height = view.rays().height, .camera = view.camera, .clip = view.clip});
   PixelRect rect;
-  const int64_t stride = task.blocks.count() / 64 * 2 + 1;
-  for (int64_t n = 0; n < task.blocks.count(); n += stride) {
-    if ((*task.levels)[n] == kMissing) continue;
-    if (const auto footprint = projection.footprint(task.blocks.at(n))) rect.include(footprint->rect);
-  }
+  const size_t stride = task.levels->size() / 64 * 2 + 1;
+  for_each_drawn_block(subject.geometry, task, [&](const DrawnBlock& block) {
+    if (block.offset % stride != 0) return;
+    if (const auto footprint = projection.footprint(block.box.group(1).at)) rect.include(footprint->rect);
+  });
   return rect;
 }
 

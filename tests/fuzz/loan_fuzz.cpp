@@ -36,7 +36,7 @@ void exchange(int damaged_part, std::span<const uint8_t> flips) {
   wire::LoanTerms terms;
   *terms.mutable_geometry() = to_wire(kGeometry);
   terms.add_blocks(0);
-  std::vector<Need> needs{{{{}, 0, 0, 0, fingerprint_of(kCopy.checksums)}, &TileIndex::everything}};
+  std::vector<Need> needs{{{{}, 0, 0, 0, fingerprint_of(kCopy.checksums)}, {}, &TileIndex::everything}};
   for (int step = 0; !needs[0].is_met(); ++step) {
     DLVR_CHECK(step < 20);
     const auto sent = [&](int part, const auto& good) {

@@ -17,9 +17,15 @@ std::optional<Order> decode(const wire::Order& message) {
 }
 
 void check_task(const Subject& subject, const Task& task) {
-  DLVR_CHECK(subject.geometry.grid().contains(task.blocks) && std::ssize(*task.levels) == task.blocks.count());
+  int64_t places = 0;
+  for (const TreeRange& scene : task.scenes) {
+    DLVR_CHECK(BlockTree(subject.geometry).geometry_of(scene.first()).grid().contains(scene.places));
+    places += scene.places.count();
+  }
+  DLVR_CHECK(std::ssize(*task.levels) == places);
   const size_t drawn = task.levels->size() - std::ranges::count(*task.levels, kMissing);
-  DLVR_CHECK(task.region || task.fingerprints.size() == drawn);
+  DLVR_CHECK(!task.is_from_blocks() || task.fingerprints.size() == drawn);
+  DLVR_CHECK(task.ids.empty() || task.ids.size() == drawn);
   DLVR_CHECK(task.first_stripe >= 0 && task.end_stripe <= stripe_count(subject.view.rays().height));
 }
 

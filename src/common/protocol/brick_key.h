@@ -1,17 +1,20 @@
 // What a holder reads and keeps in memory as one thing.
 #pragma once
 
-#include "common/volume/keys.h"
+#include "common/view/bits.h"
+#include "common/volume/block_tree.h"
 
 namespace dlvr {
 
-// One level of a whole block or of a region.
+// One level of a whole block, of a region, or of a part that is kept apart from its block.
 struct BrickKey {
   TimestepKey of;
   Level region = 0;  // As in Task.
   Level level = 0;
   BlockId corner = 0;           // Its lowest block.
-  Fingerprint fingerprint = 0;  // A whole block's, or a region's content.
+  Fingerprint fingerprint = 0;  // A whole block's, or else its timestep's content.
+  Part part = kWholeBlock;
+  int bits = kEveryBit;  // To which its voxels are rounded.
   auto operator<=>(const BrickKey&) const = default;
 };
 
@@ -22,10 +25,11 @@ inline BrickKey brick_of(const RegionKey& region, Level level) {
   return {region.of, region.finest, level, region.corner, region.content};
 }
 
-// The brick that covers this block, without a fingerprint.
-BrickKey brick_around(const TimestepKey& of, const Geometry& geometry, const Index3& block, Level region, Level level);
+// The brick of the block or the region that covers this box, without a fingerprint.
+BrickKey brick_around(const TimestepKey& of, const BlockTree& tree, const TreeBox& box, Level region, Level level);
 
-size_t brick_bytes(const Geometry& geometry, const BrickKey& key);
+// As floats. `stored` is a block, a region or a part.
+size_t brick_bytes(const BlockTree& tree, const TreeBox& stored, Level level);
 
 // From this size on, as floats, gateways are told who has a brick in memory.
 constexpr size_t kLargeBrickBytes = 1 << 20;

@@ -8,6 +8,7 @@
 
 #include "common/base/ids.h"
 #include "common/view/bits.h"
+#include "common/volume/tree_box.h"
 
 namespace dlvr {
 
@@ -42,10 +43,6 @@ struct FrameRequest {
   // Whether its final frame may have fewer bits. No frame of surfaces has.
   bool may_round() const { return !needs_every_bit() && !view.surfaces; }
 };
-
-// An octant of a block: px + 2 * py + 4 * pz, where each is 1 for the upper half.
-using Part = int8_t;
-constexpr Part kWholeBlock = -1;
 
 enum class EventKind { timeout, failure };
 

@@ -65,13 +65,16 @@ struct Lender {
 
 // Some stripes of one partial image.
 struct Task {
+  bool is_from_blocks() const { return !region && !from_parts; }
+
   TaskId id = 0;
   Priority priority = Priority::normal;
   Duration time_left{};  // The holder hands back what it finds that it cannot draw within this.
-  IndexBox blocks;
-  std::shared_ptr<const std::vector<Level>> levels;  // For each block of the box.
+  // Front to back. The holder casts each by itself, and blends them. A part counts as a block in all that follows.
+  std::vector<TreeRange> scenes;
+  std::shared_ptr<const std::vector<Level>> levels;  // For each block of each scene.
   Level region = 0;                       // The finest level of the region to draw from, or 0 for whole blocks.
-  std::vector<Fingerprint> fingerprints;  // With whole blocks: of each one that is drawn.
+  std::vector<Fingerprint> fingerprints;  // If it is from blocks: of each one that is drawn.
   StripeMask stripes = 0;
   int first_stripe = 0, end_stripe = 0;
   float effort = 0;             // As the gateway expects it.
@@ -82,6 +85,10 @@ struct Task {
   // So many other holders are drawing this urgent work too. Holders take first tries first, then second ones, and so
   // on. Otherwise a fleet that has slowed down would draw each sketch on every holder, one after another.
   uint32_t repeat = 0;
+  std::vector<BlockId> ids;  // If the timestep's tree has splits, which holders need not know: of each drawn block.
+  uint32_t layers = 0;       // The most blocks of its frame that one ray can meet. 0: as many as in tier 0's grid.
+  int bits = kEveryBit;      // To which the voxels are rounded. Colours never are.
+  bool from_parts = false;   // Its scenes are of parts, which the holder keeps apart from their blocks.
 };
 
 // What a holder spends on a task besides drawing it: messages, look-ups and set-up.
@@ -149,9 +156,11 @@ struct ReadCost {
   float misses = 0;  // The share of the bricks that took the disk at all.
 };
 
-// Each level of a block, and then each of a region.
-constexpr int kReadClasses = 2 * kLevels;
-constexpr int read_class(Level region, Level level) { return (region ? kLevels : 0) + level; }
+// Each level of a block, then each of a region, and then the same for rounded voxels.
+constexpr int kReadClasses = 4 * kLevels;
+constexpr int read_class(Level region, Level level, int bits = kEveryBit) {
+  return (bits < kEveryBit ? 2 * kLevels : 0) + (region ? kLevels : 0) + level;
+}
 
 // A warm brick may still lack some of the tiles that a view needs. Small bricks are never listed, so all count as cold.
 struct ReadCosts {

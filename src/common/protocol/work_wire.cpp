@@ -12,7 +12,9 @@ namespace {
 using Doubles = google::protobuf::RepeatedField<double>;
 using Floats = google::protobuf::RepeatedField<float>;
 
-constexpr int kNumbersPerPoint = 5;
+constexpr int kNumbersPerPoint = 5, kNumbersPerScene = 8;
+// In all of a task's scenes, drawn or not. It allows for every block of a timestep in parts.
+constexpr int64_t kMostPlaces = 8 * kMaxBlocksPerTimestep;
 constexpr uint32_t kRunUnit = 8;
 constexpr double kMostBytes = 1e12;
 
@@ -89,8 +91,11 @@ void encode_task(const Task& task, wire::Task& message) {
   message.set_id(task.id);
   message.set_priority(static_cast<uint32_t>(task.priority));
   message.set_time_left_ms(std::max<int64_t>(task.time_left / std::chrono::milliseconds(1), 0));
-  for (const Index3& corner : {task.blocks.low, task.blocks.high}) {
-    message.mutable_blocks()->Add(corner.begin(), corner.end());
+  for (const TreeRange& scene : task.scenes) {
+    for (const Index3& corner : {scene.places.low, scene.places.high})
+      message.mutable_scenes()->Add(corner.begin(), corner.end());
+    message.add_scenes(scene.depth);
+    message.add_scenes(scene.tier);
   }
   for (auto run = task.levels->begin(); run != task.levels->end();) {
     const auto end = std::find_if(run, task.levels->end(), [&](Level level) { return level != *run; });
@@ -107,6 +112,10 @@ void encode_task(const Task& task, wire::Task& message) {
   message.set_thrifty(task.thrifty);
   message.set_bytes(task.bytes);
   message.set_repeat(task.repeat);
+  message.mutable_ids()->Add(task.ids.begin(), task.ids.end());
+  message.set_layers(task.layers);
+  message.set_bits(task.bits == kEveryBit ? 0 : task.bits);
+  message.set_from_parts(task.from_parts);
   for (const Lender& lender : task.lenders) {
     wire::Lender& added = *message.add_lenders();
     added.set_name(lender.name);
@@ -117,22 +126,40 @@ void encode_task(const Task& task, wire::Task& message) {
   }
 }
 
-IndexBox decode_blocks(const wire::Task& message, const Geometry& geometry) {
-  require_wire(message.blocks_size() == 6 && message.region() <= kCoarsest, "task");
-  IndexBox blocks;
+TreeRange decode_scene(std::span<const int32_t> numbers, const BlockTree& tree) {
+  const int32_t depth = numbers[6], tier = numbers[7];
+  require_wire(tier == 0 || (tier > 0 && tier <= deepest_tier(tree.geometry())), "tier");
+  require_wire(depth == tier || (depth == tier + 1 && tree.geometry().block >= kLeastBlockWithParts), "depth");
+  const TreeRange scene{{{numbers[0], numbers[1], numbers[2]}, {numbers[3], numbers[4], numbers[5]}},
+                        static_cast<int16_t>(depth),
+                        static_cast<int16_t>(tier)};
+  require_wire(tree.geometry_of(scene.first()).grid().contains(scene.places), "box of blocks");
+  int64_t count = 1;
   for (int axis = 0; axis < 3; ++axis) {
-    blocks.low[axis] = message.blocks(axis);
-    blocks.high[axis] = message.blocks(3 + axis);
-    require_wire(blocks.low[axis] < blocks.high[axis], "box of blocks");
+    require_wire(scene.places.low[axis] < scene.places.high[axis], "box of blocks");
+    require_wire((count *= scene.places.size(axis)) <= kMostPlaces, "box of blocks");
   }
-  require_wire(geometry.grid().contains(blocks), "box of blocks");
-  const Level region = message.region();
-  require_wire(!region || geometry.cell_around(blocks.low, region_edge(geometry.block, region)).contains(blocks),
-               "region");
-  return blocks;
+  return scene;
 }
 
-std::vector<Level> decode_levels(const wire::Task& message, int64_t count) {
+std::vector<TreeRange> decode_scenes(const wire::Task& message, const BlockTree& tree) {
+  const std::span<const int32_t> numbers(message.scenes().data(), message.scenes_size());
+  require_wire(!numbers.empty() && numbers.size() % kNumbersPerScene == 0 && message.region() <= kCoarsest, "task");
+  const Level region = message.region();
+  std::vector<TreeRange> scenes;
+  for (size_t at = 0; at < numbers.size(); at += kNumbersPerScene) {
+    const TreeRange& scene = scenes.emplace_back(decode_scene(numbers.subspan(at), tree));
+    require_wire(!message.from_parts() || (scene.is_of_parts() && !region), "scene of parts");
+    require_wire(!region || tree.region_around(scenes[0].first(), region).places_at(scene.depth).contains(scene.places),
+                 "region");
+  }
+  return scenes;
+}
+
+std::vector<Level> decode_levels(const wire::Task& message, std::span<const TreeRange> scenes) {
+  int64_t count = 0;
+  for (const TreeRange& scene : scenes) count += scene.places.count();
+  require_wire(count <= kMostPlaces, "task");
   std::vector<Level> levels;
   for (const uint32_t run : message.level_runs()) {
     const Level level = static_cast<int>(run % kRunUnit) - 1;
@@ -141,7 +168,10 @@ std::vector<Level> decode_levels(const wire::Task& message, int64_t count) {
     levels.insert(levels.end(), run / kRunUnit, level);
   }
   const int64_t drawn = count - std::ranges::count(levels, kMissing);
-  require_wire(std::ssize(levels) == count && message.fingerprints_size() == (message.region() ? 0 : drawn), "task");
+  const bool is_from_blocks = !message.region() && !message.from_parts();
+  require_wire(std::ssize(levels) == count && message.fingerprints_size() == (is_from_blocks ? drawn : 0), "task");
+  const bool needs_ids = std::ranges::any_of(scenes, [](const TreeRange& scene) { return scene.tier > 0; });
+  require_wire(message.ids().empty() ? !needs_ids : message.ids_size() == drawn && !message.region(), "list of ids");
   return levels;
 }
 
@@ -160,12 +190,13 @@ Task decode_task(const wire::Task& message, const Subject& subject) {
                    message.end_stripe() <= static_cast<uint32_t>(stripe_count(subject.view.rays().height)),
                "task");
   require_wire(message.colour_fingerprints_size() == (subject.colours ? message.fingerprints_size() : 0), "task");
-  const IndexBox blocks = decode_blocks(message, subject.geometry);
+  require_wire(message.bits() == 0 || (message.bits() >= kFewestBits && message.bits() < kEveryBit), "bits");
+  const std::vector<TreeRange> scenes = decode_scenes(message, subject.geometry);
   return {.id = message.id(),
           .priority = static_cast<Priority>(message.priority()),
           .time_left = std::chrono::milliseconds(message.time_left_ms()),
-          .blocks = blocks,
-          .levels = std::make_shared<const std::vector<Level>>(decode_levels(message, blocks.count())),
+          .scenes = scenes,
+          .levels = std::make_shared<const std::vector<Level>>(decode_levels(message, scenes)),
           .region = static_cast<Level>(message.region()),
           .fingerprints = {message.fingerprints().begin(), message.fingerprints().end()},
           .stripes = message.stripes(),
@@ -176,7 +207,11 @@ Task decode_task(const wire::Task& message, const Subject& subject) {
           .bytes = static_cast<float>(bounded(message.bytes(), kMostBytes)),
           .lenders = decode_lenders(message),
           .colour_fingerprints = {message.colour_fingerprints().begin(), message.colour_fingerprints().end()},
-          .repeat = message.repeat()};
+          .repeat = message.repeat(),
+          .ids = {message.ids().begin(), message.ids().end()},
+          .layers = message.layers(),
+          .bits = message.bits() ? static_cast<int>(message.bits()) : kEveryBit,
+          .from_parts = message.from_parts()};
 }
 
 }  // namespace

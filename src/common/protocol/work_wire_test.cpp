@@ -22,7 +22,7 @@ Order sample_order(int look = 0) {
   const Task of_blocks{.id = 7,
                        .priority = Priority::background,
                        .time_left = 1234ms,
-                       .blocks = {{1, 0, 0}, {3, 2, 1}},
+                       .scenes = {{{{1, 0, 0}, {3, 2, 1}}}},
                        .levels = std::make_shared<const std::vector<Level>>(std::vector<Level>{0, 0, kMissing, 3}),
                        .fingerprints = {11, ~uint64_t{0}, 13},
                        .stripes = 0x1FFC,
@@ -42,8 +42,9 @@ Order sample_order(int look = 0) {
 }
 
 auto fields_of(const Task& task) {
-  return std::tie(task.id, task.priority, task.time_left, task.blocks, *task.levels, task.region, task.fingerprints,
-                  task.stripes, task.first_stripe, task.end_stripe, task.effort, task.thrifty, task.bytes, task.repeat);
+  return std::tie(task.id, task.priority, task.time_left, task.scenes, *task.levels, task.region, task.fingerprints,
+                  task.stripes, task.first_stripe, task.end_stripe, task.effort, task.thrifty, task.bytes, task.repeat,
+                  task.ids, task.layers, task.bits, task.from_parts);
 }
 
 TEST(WorkWire, AnOrderArrivesAsItWasSent) {
@@ -55,6 +56,34 @@ TEST(WorkWire, AnOrderArrivesAsItWasSent) {
   EXPECT_EQ(got.subject->content, sent.subject->content);
   ASSERT_EQ(got.tasks.size(), 2);
   for (const size_t n : {0, 1}) EXPECT_EQ(fields_of(got.tasks[n]), fields_of(sent.tasks[n]));
+}
+
+TEST(WorkWire, ATaskCarriesPartsAndLeavesOfSeveralTiers) {
+  Order sent = sample_order();
+  Subject subject = *sent.subject;
+  subject.geometry.block = 32;
+  sent.subject = std::make_shared<const Subject>(subject);
+  sent.tasks.resize(1);
+  Task& task = sent.tasks[0];
+  task.scenes = {{{{12, 0, 1}, {13, 2, 2}}, 1, 0}, {{{26'000'000, 0, 0}, {26'000'002, 1, 1}}, 22, 22}};
+  task.ids = {6, 6, 200'000};
+  task.layers = 300;
+  task.bits = 4;
+  const wire::Order message = OrderEncoder().encode(sent);
+  EXPECT_EQ(fields_of(OrderDecoder().decode(message).tasks[0]), fields_of(task));
+
+  const std::function<void(wire::Task&)> damages[] = {
+      [](auto& bad) { bad.clear_ids(); },
+      [](auto& bad) { bad.add_ids(1); },
+      [](auto& bad) { bad.set_from_parts(true); },
+      [](auto& bad) { bad.set_scenes(14, 23), bad.set_scenes(15, 23); },
+      [](auto& bad) { bad.set_scenes(6, 2); },
+      [](auto& bad) { bad.set_scenes(12, 4'000'000), bad.set_scenes(13, 2'000'000), bad.set_scenes(8, 0); }};
+  for (const auto& damage : damages) {
+    wire::Order bad = message;
+    damage(*bad.mutable_tasks(0));
+    EXPECT_THROW(OrderDecoder().decode(bad), Fault) << &damage - damages;
+  }
 }
 
 TEST(WorkWire, AnOrderCarriesItsRays) {
@@ -107,8 +136,8 @@ TEST(WorkWire, RefusesMalformedOrders) {
       {"finer than its region", [](auto& order) { order.mutable_tasks(1)->set_region(2); }},
       {"across regions",
        [](auto& order) {
-         order.mutable_tasks(1)->set_blocks(0, 3);
-         order.mutable_tasks(1)->set_blocks(3, 5);
+         order.mutable_tasks(1)->set_scenes(0, 3);
+         order.mutable_tasks(1)->set_scenes(3, 5);
        }},
   };
   for (const auto& [name, damage] : damages) {
@@ -122,14 +151,16 @@ TEST(WorkWire, RefusesMalformedTasks) {
   const Damages<wire::Task> damages = {
       {"no such priority", [](auto& task) { task.set_priority(kPriorities); }},
       {"no such region", [](auto& task) { task.set_region(257); }},
-      {"short box", [](auto& task) { task.mutable_blocks()->RemoveLast(); }},
-      {"empty box", [](auto& task) { task.set_blocks(3, 1); }},
-      {"before the grid", [](auto& task) { task.set_blocks(0, INT32_MIN); }},
-      {"past the grid", [](auto& task) { task.set_blocks(5, INT32_MAX); }},
+      {"short box", [](auto& task) { task.mutable_scenes()->RemoveLast(); }},
+      {"empty box", [](auto& task) { task.set_scenes(3, 1); }},
+      {"before the grid", [](auto& task) { task.set_scenes(0, INT32_MIN); }},
+      {"past the grid", [](auto& task) { task.set_scenes(5, INT32_MAX); }},
       {"too few levels", [](auto& task) { task.mutable_level_runs()->RemoveLast(); }},
       {"too many levels", [](auto& task) { task.add_level_runs(0xFFFFFFF8); }},
       {"no such level", [](auto& task) { task.set_level_runs(0, task.level_runs(0) + kLevels); }},
       {"too few fingerprints", [](auto& task) { task.mutable_fingerprints()->RemoveLast(); }},
+      {"parts of small blocks", [](auto& task) { task.set_scenes(6, 1); }},
+      {"too few bits", [](auto& task) { task.set_bits(1); }},
       {"no stripes", [](auto& task) { task.set_stripes(0); }},
       {"stripes that run backwards", [](auto& task) { task.set_first_stripe(UINT32_MAX); }},
       {"stripes past the image", [](auto& task) { task.set_end_stripe(14); }},

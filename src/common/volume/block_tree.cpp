@@ -14,20 +14,6 @@ constexpr int64_t kMaxSideOfTier = 1 << 30;
 
 [[noreturn]] void refuse(const std::string& why) { throw Fault(FaultKind::bad_input, "bad_tree", "split " + why); }
 
-int deepest_tier(const Geometry& geometry) {
-  const auto can_refine = [&](int tier) {
-    for (int axis = 0; axis < 3; ++axis) {
-      if (geometry.shape[axis] == 1) continue;
-      if (int64_t{geometry.shape[axis]} << tier > kMaxSideOfTier) return false;
-      if (!std::isnormal(std::ldexp(geometry.spacing[axis], -tier))) return false;
-    }
-    return true;
-  };
-  int tier = 0;
-  while (tier < kMaxTier && can_refine(tier + 1)) ++tier;
-  return tier;
-}
-
 // How many blocks along an axis, from the first on, have bounds for which `holds` is true. It searches the bounds
 // themselves, since a division could round to the other side of a face.
 template <class Holds>
@@ -43,6 +29,20 @@ int32_t count_blocks(const Geometry& geometry, int axis, Holds holds) {
 }
 
 }  // namespace
+
+int deepest_tier(const Geometry& geometry) {
+  const auto can_refine = [&](int tier) {
+    for (int axis = 0; axis < 3; ++axis) {
+      if (geometry.shape[axis] == 1) continue;
+      if (int64_t{geometry.shape[axis]} << tier > kMaxSideOfTier) return false;
+      if (!std::isnormal(std::ldexp(geometry.spacing[axis], -tier))) return false;
+    }
+    return true;
+  };
+  int tier = 0;
+  while (tier < kMaxTier && can_refine(tier + 1)) ++tier;
+  return tier;
+}
 
 class BlockTree::Parser {
  public:

@@ -12,6 +12,9 @@
 
 namespace dlvr {
 
+// The finest tier that a tree over this geometry may have.
+int deepest_tier(const Geometry& geometry);
+
 // Which blocks a timestep has, and where they lie. Each block of tier 0 is a leaf, or is split into its children of the
 // next tier, and so on. The leaves are the timestep's blocks. Their ids run depth first: tier 0 with x fastest, and
 // children by their octants' numbers, without those that lie wholly outside the volume.
@@ -34,6 +37,8 @@ class BlockTree {
   // A leaf is the block at TreeBox::at of its tier's geometry, but its id is not that geometry's block_id(). A deep
   // tier has too many blocks for ids, and even for IndexBox::count().
   Geometry geometry(int tier) const;
+  // The geometry in which the box is a block, or a group of them. A part's has half the edge.
+  Geometry geometry_of(const TreeBox& box) const;
   // For code that works only if there are no splits. It stops the process if there are any.
   const Geometry& uniform_geometry() const {
     DLVR_CHECK(is_uniform());
@@ -100,8 +105,6 @@ class BlockTree {
   };
   class Parser;
 
-  // The geometry in which the box is a block, or a group of them.
-  Geometry geometry_of(const TreeBox& box) const;
   BlockId find_leaf(const TreeBox& box) const;
   std::vector<BlockId> leaves_in(int tier, const IndexBox& blocks) const;
   // The blocks of tier 0 that these blocks of a tier meet.

@@ -67,6 +67,26 @@ struct TreeBox {
   bool operator==(const TreeBox&) const = default;
 };
 
+// Which octant of a block: px + 2 py + 4 pz, where each is 1 for the upper half.
+using Part = int8_t;
+constexpr Part kWholeBlock = -1;
+constexpr int kLeastBlockWithParts = 32;
+
+inline Part part_of(const TreeBox& box) { return box.is_part() ? static_cast<Part>(box.octant_number()) : kWholeBlock; }
+
+// Blocks of one tier that lie side by side, or parts of such blocks.
+struct TreeRange {
+  static TreeRange of(const TreeBox& box) { return {IndexBox::of(box.at), box.depth, box.tier}; }
+
+  bool is_of_parts() const { return depth > tier; }
+  TreeBox box_at(const Index3& place) const { return {place, depth, tier}; }
+  TreeBox first() const { return box_at(places.low); }
+
+  IndexBox places;
+  int16_t depth = 0, tier = 0;  // As in TreeBox.
+  bool operator==(const TreeRange&) const = default;
+};
+
 inline IndexBox overlap(IndexBox box, const IndexBox& other) {
 #pragma GCC unroll 3
   for (int axis = 0; axis < 3; ++axis) {

@@ -11,6 +11,7 @@
 #include "common/base/timing.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/receipts.h"
+#include "common/protocol/task_blocks.h"
 #include "gateway/schedule/frame_handle.h"
 #include "image/composite/compose.h"
 
@@ -29,7 +30,7 @@ int thread_count(int most) { return std::clamp<int>(usable_cores(), 2, most); }
 void note_order(const Order& order, const FleetModel& fleet, HolderId holder) {
   std::map<int, std::vector<std::string>> by_pass;
   for (const Task& task : order.tasks) {
-    const BlockId place = order.subject->geometry.block_id(task.blocks.low);
+    const BlockId place = corner_of(order.subject->geometry, task);
     by_pass[pass_of(task.id)].push_back(fmt::format("{}:{}:{}", task.id, place, int{std::ranges::max(*task.levels)}));
   }
   for (const auto& [pass, tasks] : by_pass) {

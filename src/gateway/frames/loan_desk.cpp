@@ -15,8 +15,7 @@ wire::LoanTerms terms_for(const Subject& subject, const Task& task, const Lender
   wire::LoanTerms terms;
   *terms.mutable_of() = to_wire(lender.of_colours && subject.colours ? subject.colours->timestep : subject.timestep);
   *terms.mutable_geometry() = to_wire(subject.geometry);
-  for_each_drawn_block(subject.geometry, task,
-                       [&](size_t /*offset*/, BlockId id, Level /*level*/) { terms.add_blocks(id); });
+  for_each_drawn_block(subject.geometry, task, [&](const DrawnBlock& block) { terms.add_blocks(block.id); });
   return terms;
 }
 

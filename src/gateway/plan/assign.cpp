@@ -242,19 +242,20 @@ struct Assigner::Bricks {
 Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, Level region) const {
   const TimestepFacts& facts = *timestep_.facts;
   Bricks bricks;
-  const auto add = [&](const Index3& block, Level level, int count) {
-    const BrickKey key = brick_around(facts.key, facts.tree.uniform_geometry(), block, region, level);
-    const double bytes = brick_bytes(facts.geometry, key);
+  const auto add = [&](const TreeBox& box, Level level, int count) {
+    const BrickKey key = brick_around(facts.key, facts.tree, box, region, level);
+    const double bytes = brick_bytes(facts.tree, facts.tree.region_around(box, region), level);
     const auto tag = bytes >= kLargeBrickBytes ? std::optional(tag_of(key)) : std::nullopt;
     bricks.needs.emplace_back(tag, read_class(region, level), count, count * bytes);
   };
   if (!region && may_be_large(facts.geometry, region, estimate.finest)) {
     for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece))
-      add(entry.at, estimate.cuts.level(entry.rank), 1);
+      add(entry, estimate.cuts.level(entry.rank), 1);
     return bricks;
   }
   for (Level level = 0; level < kLevels; ++level) {
-    if (estimate.counts[level]) add(estimate.piece.box.low, level, region ? 1 : estimate.counts[level]);
+    if (estimate.counts[level])
+      add(ranked_view_.entries(estimate.piece).front(), level, region ? 1 : estimate.counts[level]);
   }
   return bricks;
 }
@@ -344,29 +345,39 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
 }
 
 std::shared_ptr<const std::vector<Level>> Assigner::levels_of(const PieceEstimate& estimate) const {
-  std::vector<Level> levels(estimate.piece.box.count(), kMissing);
-  for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece))
-    levels[estimate.piece.box.offset(entry.at)] = estimate.cuts.level(entry.rank);
+  std::vector<Level> levels;
+  ranked_view_.for_each_scene(estimate.piece, [&](const TreeRange& scene, std::span<const RankedView::Entry> entries) {
+    const size_t first = levels.size();
+    levels.resize(first + scene.places.count(), kMissing);
+    for (const RankedView::Entry& entry : entries)
+      levels[first + scene.places.offset(entry.at)] = estimate.cuts.level(entry.rank);
+  });
   return std::make_shared<const std::vector<Level>>(std::move(levels));
 }
 
 Task Assigner::task_for(const PieceEstimate& estimate, std::shared_ptr<const std::vector<Level>> levels,
                         const Share& share) const {
-  Task task{.blocks = estimate.piece.box,
-            .levels = std::move(levels),
+  Task task{.levels = std::move(levels),
             .region = share.by.region,
             .stripes = share.stripes,
             .first_stripe = estimate.first_stripe,
             .end_stripe = estimate.end_stripe,
             .effort = static_cast<float>(share.part * effort(estimate)),
             .thrifty = fleet_.link.bytes_per_s() < kThriftyBytesPerSecond,
-            .bytes = static_cast<float>(share.part * bytes(estimate))};
+            .bytes = static_cast<float>(share.part * bytes(estimate)),
+            .layers = ranked_view_.most_layers()};
+  ranked_view_.for_each_scene(estimate.piece,
+                              [&](const TreeRange& scene, const auto& /*entries*/) { task.scenes.push_back(scene); });
   const TimestepFacts& facts = *timestep_.facts;
   if (!task.region) {
-    for_each_drawn_block(facts.tree, task, [&](size_t /*offset*/, BlockId block, Level /*level*/) {
-      task.fingerprints.push_back(facts.fingerprints[block]);
-      if (timestep_.colours) task.colour_fingerprints.push_back(timestep_.colours->facts->fingerprints[block]);
+    std::vector<BlockId> ids;
+    for_each_drawn_block(facts.geometry, task, [&](const DrawnBlock& block) {
+      const BlockId id = facts.tree.is_uniform() ? block.id : ids.emplace_back(facts.tree.id_of(block.box));
+      if (!task.is_from_blocks()) return;
+      task.fingerprints.push_back(facts.fingerprints[id]);
+      if (timestep_.colours) task.colour_fingerprints.push_back(timestep_.colours->facts->fingerprints[id]);
     });
+    task.ids = std::move(ids);
   }
   for (const HolderId lender : share.lenders) task.lenders.push_back({lender});
   return task;

@@ -132,8 +132,8 @@ void Team::find_lenders_and_candidates() {
   if (lenders_.empty()) return;
 
   for (const RankedView::Entry& entry : entries) {
-    const BrickKey key = brick_around(facts.key, facts.geometry, entry.at, 0, of_.estimate.cuts.level(entry.rank));
-    const double needed = brick_bytes(facts.geometry, key) * of_.ranked_view.ranking()[entry.rank].seen;
+    const BrickKey key = brick_around(facts.key, facts.tree, entry, 0, of_.estimate.cuts.level(entry.rank));
+    const double needed = brick_bytes(facts.tree, entry, key.level) * of_.ranked_view.ranking()[entry.rank].seen;
     voxel_bytes_ += needed;
     for (const auto& [holder, bytes] : of_.fleet.loans.copies_of(tag_of(key))) {
       auto held = std::ranges::find(held_, holder, &std::pair<HolderId, double>::first);

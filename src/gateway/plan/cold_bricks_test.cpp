@@ -22,7 +22,7 @@ class ColdBricksTest : public testing::Test {
   }
 
   BrickTag tag(const Index3& block, Level region, Level level) const {
-    return tag_of(brick_around(timestep.facts->key, timestep.facts->geometry, block, region, level));
+    return tag_of(brick_around(timestep.facts->key, timestep.facts->tree, {block}, region, level));
   }
 
   PassPlan cover_all(const RankedView& ranked_view, Level level) {
@@ -81,7 +81,7 @@ TEST_F(ColdBricksTest, OneHolderReadsABlockAheadUnlessOneHasIt) {
   ASSERT_EQ(tasks.size(), 1);
   const auto& [holder, own] = *tasks.begin();
   EXPECT_EQ(*own.at(0).levels, std::vector<Level>{0});
-  report(holder, {.warm = {tag(own[0].blocks.low, 0, 0)}});
+  report(holder, {.warm = {tag(own[0].scenes[0].places.low, 0, 0)}});
   EXPECT_TRUE(plan_reading(ranked_view, timestep, fleet, 2s, 2s, kTestStart).empty());
 }
 

@@ -40,8 +40,7 @@ void ColourSources::add_lenders(const FleetModel& fleet, const ReadyTimestep& co
   const ReadyTimestep::Homes homes = homes_of(colours);
   std::vector<HolderId> lenders;
   std::vector<BlockId> blocks;
-  for_each_drawn_block(colours.facts->tree, task,
-                       [&](size_t /*offset*/, BlockId id, Level /*level*/) { blocks.push_back(id); });
+  for_each_drawn_block(colours.facts->geometry, task, [&](const DrawnBlock& block) { blocks.push_back(block.id); });
   for (const BlockId block : blocks) {
     const Holders sources = of(fleet, colours, (*homes)[block], block);
     if (sources.empty()) return;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/hash.h"
+#include "common/tiles/tile_index.h"
 #include "common/view/stripe.h"
 #include "common/volume/depth_order.h"
 
@@ -10,6 +11,9 @@ namespace dlvr {
 namespace {
 
 constexpr uint64_t kMarks = 256;
+
+// A scene takes room for every place in its box, and the leaves of a deep tier may lie millions of places apart.
+constexpr double kMostPlacesPerBlock = 8;
 
 // A sketch's rays may add this share to its mean squared error, and this much besides.
 constexpr double kSketchLossShare = 0.15, kSketchLoss = 10;
@@ -26,6 +30,24 @@ IndexBox box_around(std::span<const RankedView::Entry> entries, BoxOf box_of) {
     }
   }
   return box;
+}
+
+bool are_alike(const TreeBox& a, const TreeBox& b) { return a.depth == b.depth && a.tier == b.tier; }
+
+// A ray passes each plane between the cubes of one depth once at most.
+uint32_t count_layers(std::span<const RankedView::Entry> entries) {
+  std::array<uint32_t, kMaxDepth + 1> counts{};
+  std::array<IndexBox, kMaxDepth + 1> boxes;
+  for (const RankedView::Entry& entry : entries) {
+    const IndexBox own = IndexBox::of(entry.at);
+    boxes[entry.depth] = counts[entry.depth]++ ? enclosing(boxes[entry.depth], own) : own;
+  }
+  uint32_t layers = 0;
+  for (int depth = 0; depth <= kMaxDepth; ++depth) {
+    const IndexBox& box = boxes[depth];
+    if (counts[depth]) layers += std::min<int64_t>(counts[depth], int64_t{box.size(0)} + box.size(1) + box.size(2) - 2);
+  }
+  return layers;
 }
 
 Style style_of(const TimestepFacts& facts, const View& view) {
@@ -52,11 +74,15 @@ RankedView::RankedView(const BlockTree& tree, const Camera& camera, Ranking rank
     fewer_rays_.push_back(fewer_rays_of(pixels, grid));
   std::vector<TreeBox> boxes;
   boxes.reserve(ranking_.size());
-  for (const RankedBlock& block : ranking_) boxes.push_back(tree.leaf(block.id));
+  for (const RankedBlock& block : ranking_) {
+    const TreeBox leaf = tree.leaf(block.id);
+    boxes.push_back(block.part == kWholeBlock ? leaf : leaf.octant(block.part));
+  }
   entries_.reserve(boxes.size());
   for (const Rank rank : front_to_back(tree.geometry(), camera, boxes)) entries_.push_back({boxes[rank], rank});
   are_all_roots_ = std::ranges::all_of(boxes, [](const TreeBox& box) { return box.depth == 0; });
   if (!entries_.empty()) whole_ = piece_of(0, entries_.size());
+  if (!are_all_roots_) most_layers_ = count_layers(entries_);
   add_marks();
   add_layers();
   const RayGrid sketch = sketch_grid();
@@ -168,6 +194,24 @@ std::vector<Piece> RankedView::split(const Piece& piece) const {
     parts.push_back(piece_of(begin, end - entries_.begin()));
   }
   return parts;
+}
+
+// Any run of the depth order is one layer, whatever else lies within its box.
+void RankedView::for_each_scene(const Piece& piece,
+                                const std::function<void(const TreeRange&, std::span<const Entry>)>& visit) const {
+  std::span<const Entry> left = entries(piece);
+  if (are_all_roots_) return visit({piece.box}, left);
+  while (!left.empty()) {
+    TreeRange range = TreeRange::of(left.front());
+    size_t count = 1;
+    for (; count < left.size() && are_alike(left[count], left.front()); ++count) {
+      const IndexBox wider = enclosing(range.places, IndexBox::of(left[count].at));
+      if (1.0 * wider.size(0) * wider.size(1) * wider.size(2) > kMostPlacesPerBlock * (count + 1)) break;
+      range.places = wider;
+    }
+    visit(range, left.first(count));
+    left = left.subspan(count);
+  }
 }
 
 }  // namespace dlvr

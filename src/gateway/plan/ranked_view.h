@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cmath>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -93,6 +94,13 @@ class RankedView {
   // Two to eight smaller pieces, the nearest first. `piece` has more than one block.
   std::vector<Piece> split(const Piece& piece) const;
 
+  // Calls visit(range, entries) for the runs of a piece that a ray caster can draw in one go, the nearest first. Each
+  // has one depth and one tier.
+  void for_each_scene(const Piece& piece,
+                      const std::function<void(const TreeRange&, std::span<const Entry>)>& visit) const;
+  // As Task::layers.
+  uint32_t most_layers() const { return most_layers_; }
+
  private:
   Piece piece_of(uint32_t begin, uint32_t end) const;
   void add_marks();
@@ -107,6 +115,7 @@ class RankedView {
   std::vector<std::optional<Size>> fewer_rays_;
   std::vector<Entry> entries_;
   bool are_all_roots_ = true;  // Whether each entry is a whole block of tier 0.
+  uint32_t most_layers_ = 0;
   std::vector<Cost> sketch_costs_;
   std::vector<Mark> marks_;
   Piece whole_;

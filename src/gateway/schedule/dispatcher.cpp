@@ -21,6 +21,16 @@ constexpr Duration kReceiptSlack = std::chrono::milliseconds(10);
 
 int milliseconds_between(Time from, Time to) { return (to - from) / std::chrono::milliseconds(1); }
 
+// Of a manifest.
+using Row = std::pair<BlockId, Part>;
+
+Row row_of(const RankedBlock& block) { return {block.id, block.part}; }
+
+void add_row(const Row& row, Event& event) {
+  event.blocks.push_back(row.first);
+  event.parts.push_back(row.second);
+}
+
 Excuse excuse_of_running(const Attempt& attempt) { return attempt.is_hopeless ? Excuse::hopeless : Excuse::full; }
 
 // A later pass's backups pass all other detail, but never an urgent sketch.
@@ -222,7 +232,7 @@ bool Dispatcher::has_voxels(const Attempt& attempt) const {
   const TimestepFacts& facts = *frame_.timestep.facts;
   const PieceEstimate& estimate = drawings_[attempt.drawing].estimate;
   return std::ranges::all_of(ranked_view_.entries(estimate.piece), [&](const RankedView::Entry& entry) {
-    const BrickKey key = brick_around(facts.key, facts.geometry, entry.at, 0, estimate.cuts.level(entry.rank));
+    const BrickKey key = brick_around(facts.key, facts.tree, entry, 0, estimate.cuts.level(entry.rank));
     return std::ranges::count(fleet_.loans.copies_of(tag_of(key)), attempt.holder, &LoanDirectory::Copy::holder) > 0;
   });
 }
@@ -374,7 +384,11 @@ bool Dispatcher::seek_spares(DrawingId id) const {
 
 // Tens of thousands of blocks may be lost, so each holder gets one event a level, with its blocks in rising order.
 std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids) const {
-  std::map<std::pair<HolderId, Level>, Event> by_holder;
+  struct Unsent {
+    std::vector<Row> rows;
+    int ended_ms = 0;
+  };
+  std::map<std::pair<HolderId, Level>, Unsent> by_holder;
   for (const DrawingId id : ids) {
     const Drawing& drawing = drawings_[id];
     if (!drawing.replicas_failed) continue;
@@ -384,18 +398,18 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids) 
           return s.holder == home && s.kind == EventKind::failure && s.excuse == Excuse::full;
         };
         if (std::ranges::any_of(drawing.failures, is_its)) continue;
-        Event& event = by_holder[{home, drawing.estimate.cuts.level(entry.rank)}];
-        event.blocks.push_back(ranked_view_.ranking()[entry.rank].id);
-        event.ended_ms = std::max(event.ended_ms, milliseconds_between(times_.arrived, *drawing.replicas_failed));
+        Unsent& unsent = by_holder[{home, drawing.estimate.cuts.level(entry.rank)}];
+        unsent.rows.push_back(row_of(ranked_view_.ranking()[entry.rank]));
+        unsent.ended_ms = std::max(unsent.ended_ms, milliseconds_between(times_.arrived, *drawing.replicas_failed));
       }
     }
   }
   std::vector<Event> events;
-  for (auto& [key, event] : by_holder) {
-    std::ranges::sort(event.blocks);
-    event.blocks.erase(std::ranges::unique(event.blocks).begin(), event.blocks.end());
-    events.push_back({EventKind::failure, fleet_.name(key.first), key.second, std::move(event.blocks), std::nullopt,
-                      event.ended_ms});
+  for (auto& [key, unsent] : by_holder) {
+    std::ranges::sort(unsent.rows);
+    unsent.rows.erase(std::ranges::unique(unsent.rows).begin(), unsent.rows.end());
+    events.push_back({EventKind::failure, fleet_.name(key.first), key.second, {}, std::nullopt, unsent.ended_ms});
+    for (const Row& row : unsent.rows) add_row(row, events.back());
   }
   return events;
 }
@@ -444,18 +458,18 @@ std::vector<TaskFailure> Dispatcher::excuses(DrawingId id, Time now) const {
 std::vector<Event> Dispatcher::events(DrawingId id, const std::vector<TaskFailure>& excuses, Time now) const {
   if (excuses.empty()) return {};
   const Drawing& drawing = drawings_[id];
-  std::array<std::vector<BlockId>, kLevels> blocks;
+  std::array<std::vector<Row>, kLevels> rows;
   for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
-    blocks[drawing.estimate.cuts.level(entry.rank)].push_back(ranked_view_.ranking()[entry.rank].id);
+    rows[drawing.estimate.cuts.level(entry.rank)].push_back(row_of(ranked_view_.ranking()[entry.rank]));
   }
   std::vector<Event> events;
   for (const TaskFailure& failure : excuses) {
     for (Level level = 0; level < kLevels; ++level) {
       const auto add = [&](EventKind kind, bool are_lacking) {
         Event event{kind, fleet_.name(failure.holder), level};
-        std::ranges::copy_if(blocks[level], std::back_inserter(event.blocks), [&](BlockId block) {
-          return std::ranges::binary_search(failure.lacking, block) == are_lacking;
-        });
+        for (const Row& row : rows[level]) {
+          if (std::ranges::binary_search(failure.lacking, row.first) == are_lacking) add_row(row, event);
+        }
         event.sent_ms = milliseconds_between(times_.arrived, failure.sent);
         event.ended_ms = milliseconds_between(times_.arrived, std::min(failure.ended, now));
         if (!event.blocks.empty()) events.push_back(std::move(event));

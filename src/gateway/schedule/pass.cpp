@@ -442,6 +442,7 @@ Picture Pass::picture(Time now) const {
   manifest.fewer_rays = ranked_view.fewer_rays(plan_.cuts.grid);
   for (const RankedBlock& block : ranked_view.ranking()) {
     manifest.ids.push_back(block.id);
+    manifest.parts.push_back(block.part);
     manifest.scores.push_back(block.score);
   }
   manifest.levels.assign(manifest.ids.size(), kMissing);

@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "common/protocol/task_blocks.h"
 #include "gateway/plan/test_fleet.h"
 #include "gateway/schedule/scheduler.h"
 #include "tools/verify/manifest_checks.h"
@@ -109,9 +110,11 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   bool is_home(HolderId holder, BlockId block) const { return std::ranges::count((*timestep.replicas)[block], holder); }
 
   Level level_in(const SentTask& task, BlockId block) const {
-    const Index3 at = timestep.facts->geometry.block_at(block);
-    const IndexBox& box = task.task.blocks;
-    return box.contains(IndexBox::of(at)) ? (*task.task.levels)[box.offset(at)] : kMissing;
+    Level level = kMissing;
+    for_each_drawn_block(timestep.facts->geometry, task.task, [&](const DrawnBlock& drawn) {
+      if (drawn.id == block) level = drawn.level;
+    });
+    return level;
   }
 
   ReadyTimestep timestep = test_timestep();

@@ -22,7 +22,7 @@ TEST_F(TrueEvents, NoTimeoutNamesAnOrderThatHasNoReceipt) {
   request(std::nullopt);
   run_for(50ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
   const SentTask stuck = open_tasks().at(0);
-  const BlockId block = timestep.facts->geometry.block_id(stuck.task.blocks.low);
+  const BlockId block = corner_of(timestep.facts->geometry, stuck.task);
   scheduler.fleet().holders()[stuck.holder].unconfirmed_from = kTestStart;
   const Manifest& manifest = run_to_end(only_draw(
       [&](const SentTask& task) { return task.holder != stuck.holder && level_in(task, block) != stuck.finest(); }));

@@ -54,11 +54,11 @@ TEST_F(WholeSketch, AllOfASmallSketchIsRepeatedWhileItsThirdHoldersHaveTime) {
   request(std::nullopt, 1000);
   std::set<std::pair<HolderId, Index3>> stuck;
   for (const SentTask& task : sent) {
-    if (task.finest() == kCoarsest) stuck.emplace(task.holder, task.task.blocks.low);
+    if (task.finest() == kCoarsest) stuck.emplace(task.holder, task.task.scenes[0].places.low);
   }
   std::map<size_t, Time> first_seen;
   const Manifest& manifest = run_to_end(only_draw([&](const SentTask& task) {
-    return task.finest() == kCoarsest && !stuck.contains({task.holder, task.task.blocks.low}) &&
+    return task.finest() == kCoarsest && !stuck.contains({task.holder, task.task.scenes[0].places.low}) &&
            now >= first_seen.try_emplace(task.index, now).first->second + 500ms;
   }));
   EXPECT_THAT(manifest.levels, Not(Contains(kMissing)));

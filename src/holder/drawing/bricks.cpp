@@ -12,7 +12,7 @@ namespace {
 // Two of the largest bricks, and a few others. They hold no voxels that are used again, so the cache's limit is not
 // theirs.
 constexpr size_t kMostSpareBytes = 160 << 20;
-constexpr size_t kChoosersKept = 32;
+constexpr size_t kChoosersKept = 128;
 // A task can wait for this much fresh memory. A holder that is never idle would otherwise decode its regions for ever.
 constexpr size_t kQuicklyTouchedBytes = 2 << 20;
 
@@ -48,36 +48,22 @@ ItemKey item_of(const BrickKey& key) {
   return BlockKey{key.of, key.corner, key.fingerprint};
 }
 
-IndexBox blocks_of(const BlockTree& tree, const BrickKey& key) {
-  return tree.blocks_of(tree.region_around(tree.leaf(key.corner), key.region));
+// The voxels that the store should have of a level.
+IndexBox stored_voxels(const Job& job, const Fetch& fetch, Level level) {
+  return BlockTree(job.subject->geometry).voxels_of(fetch.stored, level, kBorder);
 }
 
 // A task's geometry may not be the one that the copy was cut from.
-bool fits(const Job& job, const BrickKey& key, const TileIndex& index) {
-  const Geometry& geometry = job.subject->geometry;
-  return index.grid().voxels() == stored_box(geometry, blocks_of(geometry, key), key.level);
+bool fits(const Job& job, const Fetch& fetch, const TileIndex& index) {
+  return index.grid().voxels() == stored_voxels(job, fetch, fetch.key.level);
 }
 
-// Of a region, only the blocks that are drawn at this level.
-IndexBox blocks_drawn(const Job& job, const BrickKey& key) {
-  if (!key.region) return blocks_of(job.subject->geometry, key);
-  const IndexBox& all = job.task.blocks;
-  IndexBox box{all.high, all.low};
-  for (int64_t n = 0; n < all.count(); ++n) {
-    if ((*job.task.levels)[n] == key.level) box = enclosing(box, IndexBox::of(all.at(n)));
-  }
-  return box;
+Geometry geometry_of(const Job& job, const Fetch& fetch) {
+  return BlockTree(job.subject->geometry).geometry(fetch.stored.tier);
 }
 
 // A brick grows by a voxel at each face of the volume.
 size_t room_for(const IndexBox& box) { return size_t{1} * (box.size(0) + 2) * (box.size(1) + 2) * (box.size(2) + 2); }
-
-Scene scene_of(const IndexBox& blocks, std::vector<std::shared_ptr<const Brick>> by_offset) {
-  Scene scene{blocks, std::move(by_offset)};
-  scene.colours.assign(scene.bricks.begin() + blocks.count(), scene.bricks.end());
-  scene.bricks.resize(blocks.count());
-  return scene;
-}
 
 }  // namespace
 
@@ -103,12 +89,13 @@ BrickReader::BrickReader(Store& store, BrickCache& brick_cache, bool is_short_of
 
 std::shared_ptr<const TileChooser> BrickReader::chooser_for(const Job& job, const Fetch& fetch) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [subject, of_colours, chooser] : recent_choosers_) {
-    if (subject == job.subject && of_colours == fetch.is_of_colours) return chooser;
+  const ChooserKey wanted{job.subject, fetch.is_of_colours, fetch.drawn.depth, fetch.drawn.tier};
+  for (const auto& [key, chooser] : recent_choosers_) {
+    if (key == wanted) return chooser;
   }
   if (recent_choosers_.size() == kChoosersKept) recent_choosers_.pop_back();
-  auto chooser = make_chooser(*job.subject, fetch.is_of_colours);
-  recent_choosers_.emplace_front(job.subject, fetch.is_of_colours, chooser);
+  auto chooser = make_chooser(*job.subject, fetch);
+  recent_choosers_.emplace_front(wanted, chooser);
   return chooser;
 }
 
@@ -120,8 +107,7 @@ TileSelection BrickReader::choose(const Job& job, const Fetch& fetch, const Tile
   if (job.is_prefetch) return index.everything();
   const Task& task = job.task;
   return chooser_for(job, fetch)
-      ->choose(index, fetch.key.level, blocks_drawn(job, fetch.key),
-               {task.first_stripe, task.end_stripe, task.stripes});
+      ->choose(index, fetch.key.level, fetch.drawn.places, {task.first_stripe, task.end_stripe, task.stripes});
 }
 
 void BrickReader::hold(const Job& job, const Fetch& fetch, TileSet tiles, Held& held) {
@@ -133,7 +119,7 @@ void BrickReader::hold(const Job& job, const Fetch& fetch, TileSet tiles, Held& 
 void BrickReader::take_from_cache(const Job& job, const Fetch& fetch, Held& held) {
   const std::optional<Loaded> kept = cache_.find(fetch.key, BrickForm::coded);
   const auto cached = kept ? std::static_pointer_cast<const TileSet>(kept->data) : nullptr;
-  if (!cached || cached == held.tiles || !fits(job, fetch.key, cached->index())) return;
+  if (!cached || cached == held.tiles || !fits(job, fetch, cached->index())) return;
   if (held.tiles) {
     TileSet both = *held.tiles;
     both.merge(*cached);
@@ -163,7 +149,7 @@ FetchState BrickReader::look_up(const Job& job, Fetch& fetch) {
       return covers(decoded.depths, choose(job, fetch, *decoded.index)) &&
              chooser_for(job, fetch)->usable(*decoded.index, decoded.depths) == decoded.depths;
     };
-    if (fits(job, fetch.key, *decoded.index) && (decoded.is_whole || (!job.is_prefetch && serves())))
+    if (fits(job, fetch, *decoded.index) && (decoded.is_whole || (!job.is_prefetch && serves())))
       held->brick = decoded.brick;
   }
   if (!held->brick) take_from_cache(job, fetch, *held);
@@ -179,7 +165,7 @@ void BrickReader::read(ReadStep& step) {
   try {
     if (!held.tiles) {
       TileSet tiles = store_.open_tiles(item, fetch.key.level);
-      if (!fits(job, fetch.key, tiles.index()))
+      if (!fits(job, fetch, tiles.index()))
         throw Fault(FaultKind::not_found, "absent", "the copy has another geometry");
       step.bytes =
           tiles.depths().front() ? tiles.index().coded_bytes() : TileIndex::bytes_for(tiles.index().grid().voxels());
@@ -218,10 +204,10 @@ TileSet BrickReader::tiles_for(const BrickKey& key, const std::function<TileSele
 // Fresh memory can cost thirty times as much as decoding into it. So large bricks get theirs only while no task waits,
 // a little at each step, and the spares that tasks decode into get theirs first.
 void BrickReader::keep_decoded(const Job& job, const Fetch& fetch, Held& held) {
-  const Geometry& geometry = job.subject->geometry;
+  const Geometry geometry = geometry_of(job, fetch);
   const TileSet& tiles = *held.tiles;
   const IndexBox box = tiles.index().grid().voxels();
-  const size_t largest = room_for(stored_box(geometry, blocks_of(geometry, fetch.key), fetch.key.region));
+  const size_t largest = room_for(stored_voxels(job, fetch, fetch.key.region));
   if (spares_->stock_up(largest) || !touch_more(held.memory, room_for(box))) return;
   held.brick = std::make_shared<Brick>(geometry, Voxels{fetch.key.level, box, std::move(held.memory)},
                                        tile_source(tiles, held.wanted, box));
@@ -258,7 +244,7 @@ bool BrickReader::keeps_at_once(const Fetch& fetch, size_t bytes) const {
 // One that is to be kept gets all the tiles that are at hand, so that it serves other views too.
 std::shared_ptr<const Brick> BrickReader::decode(const Job& job, const Fetch& fetch, const Held& held) {
   if (held.brick) return held.brick;
-  const Geometry& geometry = job.subject->geometry;
+  const Geometry geometry = geometry_of(job, fetch);
   const TileSet& tiles = *held.tiles;
   if (tiles.index().crop_to(held.wanted).count() == 0) return nullptr;
   const IndexBox box = tiles.index().crop_to(tiles.depths());
@@ -289,16 +275,27 @@ void BrickReader::decode_ahead(const Job& job, const Fetch& fetch) {
   }
 }
 
-Scene BrickReader::scene_for(Job& job) {
-  if (job.borrowed) return scene_of(job.task.blocks, job.borrowed(job));
-  std::vector<std::shared_ptr<const Brick>> bricks(brick_offsets(job));
-  std::array<std::shared_ptr<const Brick>, kLevels> latest;
-  auto fetch = job.fetches.begin();
-  for_each_brick(*job.subject, job.task, [&](size_t offset, const BrickKey& key, bool is_new) {
-    if (is_new) latest[key.level] = std::move(decoded(job, *fetch++).brick);
-    bricks[offset] = latest[key.level];
-  });
-  return scene_of(job.task.blocks, std::move(bricks));
+std::vector<Scene> BrickReader::scenes_for(Job& job) {
+  std::vector<std::shared_ptr<const Brick>> bricks;
+  if (job.borrowed) {
+    bricks = job.borrowed(job);
+  } else {
+    for (const Fetch& fetch : job.fetches) bricks.push_back(std::move(decoded(job, fetch).brick));
+  }
+  const std::vector<int32_t> use_of_block = bricks_of(*job.subject, job.task).use_of_block;
+  auto use = use_of_block.begin();
+  std::vector<Scene> scenes;
+  for (const TreeRange& range : job.task.scenes) {
+    Scene& scene = scenes.emplace_back(range.places);
+    scene.bricks.resize(range.places.count());
+    if (job.subject->colours) scene.colours.resize(scene.bricks.size());
+    for (size_t n = 0; n < scene.bricks.size(); ++n, ++use) {
+      if (*use == TaskBricks::kNone) continue;
+      scene.bricks[n] = bricks[*use];
+      if (job.subject->colours) scene.colours[n] = bricks[bricks.size() / 2 + *use];
+    }
+  }
+  return scenes;
 }
 
 }  // namespace dlvr

@@ -26,10 +26,10 @@ class BrickReader {
   FetchState look_up(const Job& job, Fetch& fetch);
   // Fills in the step's outcome, but not its timing.
   void read(ReadStep& step);
-  // Does a part of scene_for's work, so that several threads can share it. A Fault is left for that to throw.
+  // Does a part of scenes_for's work, so that several threads can share it. A Fault is left for that to throw.
   void decode_ahead(const Job& job, const Fetch& fetch);
   // Once all the job's fetches are loaded. It uses them up, and may throw a Fault.
-  Scene scene_for(Job& job);
+  std::vector<Scene> scenes_for(Job& job);
 
   // Some tiles as a brick that is not kept. Null if there are none.
   std::shared_ptr<const Brick> decode_once(const Geometry& geometry, Level level, const TileSet& tiles,
@@ -40,6 +40,8 @@ class BrickReader {
 
  private:
   struct Held;
+  // With whether it is for colours, and the depth and tier of what is drawn.
+  using ChooserKey = std::tuple<std::shared_ptr<const Subject>, bool, int, int>;
 
   std::shared_ptr<const TileChooser> chooser_for(const Job& job, const Fetch& fetch);
   bool is_worth_keeping(const Fetch& fetch) const;
@@ -60,7 +62,7 @@ class BrickReader {
   const bool is_short_of_memory_;
   const std::shared_ptr<SpareBuffers> spares_;  // Bricks may outlive the reader.
   std::mutex mutex_;
-  std::deque<std::tuple<std::shared_ptr<const Subject>, bool, std::shared_ptr<const TileChooser>>> recent_choosers_;
+  std::deque<std::pair<ChooserKey, std::shared_ptr<const TileChooser>>> recent_choosers_;
 };
 
 }  // namespace dlvr

@@ -42,7 +42,7 @@ class BrickReaderTest : public testing::Test {
 
   std::shared_ptr<Job> job_for(const Transfer& transfer, Level level = 0) {
     const View view{64, 64, {{{-300, 32, 32}}, {{0, 32, 32}}, {{0, 0, 1}}}, transfer};
-    const Task task{.blocks = kFirst,
+    const Task task{.scenes = {{kFirst}},
                     .levels = std::make_shared<const std::vector<Level>>(1, level),
                     .fingerprints = {block.fingerprint},
                     .stripes = ~StripeMask{0},
@@ -66,7 +66,7 @@ class BrickReaderTest : public testing::Test {
   std::shared_ptr<const Brick> use(const Transfer& transfer, Level level = 0) {
     const std::shared_ptr<Job> job = job_for(transfer, level);
     EXPECT_EQ(read(job), std::nullopt);
-    return reader.scene_for(*job).bricks.at(0);
+    return reader.scenes_for(*job).at(0).bricks.at(0);
   }
 
   uint64_t bytes_for(const Transfer& transfer) {
@@ -133,7 +133,7 @@ TEST_F(BrickReaderTest, AnotherThreadMayDecodeAtTheSameTime) {
   const std::shared_ptr<Job> job = job_for(above(0));
   ASSERT_EQ(read(job), std::nullopt);
   const std::jthread helper([&] { reader.decode_ahead(*job, job->fetches.at(0)); });
-  EXPECT_NEAR(reader.scene_for(*job).bricks.at(0)->voxels.at({1, 2, 3}), value_at({1, 2, 3}), 1e-2);
+  EXPECT_NEAR(reader.scenes_for(*job).at(0).bricks.at(0)->voxels.at({1, 2, 3}), value_at({1, 2, 3}), 1e-2);
 }
 
 TEST_F(BrickReaderTest, CoarseTilesOfOneViewNeverShowInAnotherForWhichTheyAreClear) {
@@ -156,7 +156,7 @@ TEST_F(BrickReaderTest, NorDoThoseOfASmallBrickThatIsKeptDecoded) {
 TEST_F(BrickReaderTest, StillDrawsWhatTheCacheHasLostMeanwhile) {
   const std::shared_ptr<Job> job = job_for(above(0));
   EXPECT_EQ(read(job, [&] { cache.clear(); }), std::nullopt);
-  EXPECT_NEAR(reader.scene_for(*job).bricks.at(0)->voxels.at({1, 2, 3}), value_at({1, 2, 3}), 1e-2);
+  EXPECT_NEAR(reader.scenes_for(*job).at(0).bricks.at(0)->voxels.at({1, 2, 3}), value_at({1, 2, 3}), 1e-2);
 }
 
 TEST_F(BrickReaderTest, ForgetsWhatTheStoreDropsEvenBetweenSteps) {

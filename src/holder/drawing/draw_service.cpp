@@ -35,8 +35,10 @@ Requester requester_of(const ConnectionPtr& connection) { return reinterpret_cas
 void log_tasks(const std::string& gateway, const Order& order, const HolderLoad& load) {
   for (const Task& task : order.tasks) {
     std::string blocks;
-    for_each_drawn_block(order.subject->geometry, task,
-                         [&](size_t /*offset*/, BlockId id, int level) { blocks += fmt::format(" {}@{}", id, level); });
+    for_each_drawn_block(order.subject->geometry, task, [&](const DrawnBlock& block) {
+      const std::string part = block.box.is_part() ? fmt::format(".{}", block.box.octant_number()) : "";
+      blocks += fmt::format(" {}{}@{}", block.id, part, int{block.level});
+    });
     spdlog::debug("asked {} frame {} task {} of {:.0f} ms within {} ms timestep {}:{}", gateway, order.frame, task.id,
                   1000 * task.effort / std::max({load.speed, load.usual_speed, 1.0}),
                   task.time_left / std::chrono::milliseconds(1), order.subject->timestep.timestep, blocks);

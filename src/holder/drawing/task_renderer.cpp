@@ -7,14 +7,15 @@
 #include "common/base/fault.h"
 #include "common/volume/effort.h"
 #include "image/composite/codec.h"
+#include "image/render/scene_stack.h"
 
 namespace dlvr {
 namespace {
 
 constexpr size_t kOpticsKept = 24;
 
-double draw_and_pack(const Caster& caster, const Allowances& allowances, int index, const Job& job, std::string& packed,
-                     const Pause& pause = {}) {
+double draw_and_pack(const SceneStack& caster, const Allowances& allowances, int index, const Job& job,
+                     std::string& packed, const Pause& pause = {}) {
   thread_local Stripe stripe;
   const double effort = caster.draw(index, job.cancelled, stripe, pause);
   if (job.cancelled || stripe.quads.empty()) return effort;
@@ -47,7 +48,9 @@ struct ProbeScene {
 
   Job job{.subject = std::make_shared<const Subject>(make_subject())};
   const Subject& subject = *job.subject;
-  Caster caster{subject.geometry, subject.view, make_optics(subject.view.transfer), make_scene(subject.geometry)};
+  const std::array<TreeRange, 1> whole{{{subject.geometry.grid()}}};
+  SceneStack caster{
+      subject.geometry, subject.view, make_optics(subject.view.transfer), whole, {make_scene(subject.geometry)}};
   Allowances allowances{subject.geometry, subject.view, subject.geometry.grid()};
 };
 
@@ -56,7 +59,7 @@ struct ProbeScene {
 struct TaskRenderer::Workspace {
   std::atomic<size_t> next_fetch = 0;
   std::once_flag prepared;
-  std::optional<Caster> caster;
+  std::optional<SceneStack> caster;
   std::optional<ResultKind> failure;  // Why there is no caster.
 };
 
@@ -87,8 +90,8 @@ double TaskRenderer::prepare(Slice& slice) {
     waiting_since.reset();
     const Subject& subject = *job.subject;
     try {
-      workspace.caster.emplace(subject.geometry, subject.view, optics_for(subject.view.transfer),
-                               bricks_.scene_for(job));
+      workspace.caster.emplace(subject.geometry, subject.view, optics_for(subject.view.transfer), job.task.scenes,
+                               bricks_.scenes_for(job));
     } catch (const Fault& fault) {
       spdlog::debug("cannot draw: {}", fault.what());
       workspace.failure = failure_of(fault);
@@ -101,8 +104,8 @@ double TaskRenderer::prepare(Slice& slice) {
 void TaskRenderer::draw(Slice& slice, const Pause& pause) {
   Job& job = *slice.job;
   if (job.cancelled || slice.failure) return;
-  const Caster& caster = *workspace_of(job).caster;
-  const Allowances allowances(job.subject->geometry, job.subject->view, job.task.blocks);
+  const SceneStack& caster = *workspace_of(job).caster;
+  const Allowances allowances(job.subject->geometry, job.subject->view, job.task.scenes, job.task.layers);
   for (int index = job.task.first_stripe; index < job.task.end_stripe && !job.cancelled; ++index) {
     if (slice.stripes & stripe_bit(index)) draw_and_pack(caster, allowances, index, job, slice.packed, pause);
   }

@@ -31,19 +31,19 @@ std::vector<BlockId> unmet_blocks(std::span<const Need> needs) {
 }  // namespace
 
 std::vector<Need> Borrower::needs_of(const Job& job) const {
-  const Geometry& geometry = job.subject->geometry;
   const Task& task = job.task;
-  const auto first = make_chooser(*job.subject, false);
-  const auto second = job.subject->colours ? make_chooser(*job.subject, true) : nullptr;
   const StripeRange stripes{task.first_stripe, task.end_stripe, task.stripes};
+  std::map<std::tuple<bool, int, int>, std::shared_ptr<const TileChooser>> choosers;
   std::vector<Need> needs;
-  for_each_brick(*job.subject, task, [&](size_t offset, const BrickKey& key, bool) {
-    const auto chooser = is_of_colours(job, offset) ? second : first;
-    const IndexBox block = IndexBox::of(geometry.block_at(key.corner));
-    const auto choose = [=](const TileIndex& index) { return chooser->choose(index, key.level, block, stripes); };
-    needs.push_back({key, choose});
-    if (std::optional<CheckedTiles> held = borrowed_.find(key)) needs.back().hold(std::move(*held));
-  });
+  for (const BrickUse& use : bricks_of(*job.subject, task).uses) {
+    auto& chooser = choosers[{use.is_of_colours, use.drawn.depth, use.drawn.tier}];
+    if (!chooser) chooser = make_chooser(*job.subject, use);
+    const auto choose = [=](const TileIndex& index) {
+      return chooser->choose(index, use.key.level, use.drawn.places, stripes);
+    };
+    needs.push_back({use.key, use.stored, choose});
+    if (std::optional<CheckedTiles> held = borrowed_.find(use.key)) needs.back().hold(std::move(*held));
+  }
   return needs;
 }
 
@@ -129,7 +129,7 @@ Async<std::shared_ptr<void>> Borrower::make_room(const Job& job, std::span<Need>
                                                  LoanResult& result) {
   std::vector<Need> indices;
   for (const Need& need : needs) {
-    indices.push_back({need.key, &TileIndex::nothing});
+    indices.push_back({need.key, need.block, &TileIndex::nothing});
     if (need.held) indices.back().hold(*need.held);
   }
   co_await gather(job, indices, deadline, result);
@@ -161,12 +161,10 @@ Async<LoanResult> Borrower::borrow(std::shared_ptr<const Job> job) {
                 are_met(needs) ? "came" : "failed", (Clock::now() - began) / 1ms);
   if (!are_met(needs)) co_return result;
   result.bricks = [this, room, needs = std::move(needs)](const Job& drawn) {
-    std::vector<std::shared_ptr<const Brick>> bricks(brick_offsets(drawn));
-    auto need = needs.begin();
-    for_each_brick(*drawn.subject, drawn.task, [&](size_t offset, const BrickKey&, bool) {
-      bricks[offset] = decode_(drawn.subject->geometry, need->key.level, need->held->tiles, need->wanted);
-      ++need;
-    });
+    const BlockTree tree(drawn.subject->geometry);
+    std::vector<std::shared_ptr<const Brick>> bricks;
+    for (const Need& need : needs)
+      bricks.push_back(decode_(tree.geometry(need.block.tier), need.key.level, need.held->tiles, need.wanted));
     return bricks;
   };
   co_return result;

@@ -84,7 +84,7 @@ bool take_loan(const Geometry& geometry, const Parcel<wire::Loan>& loan, std::sp
     if (!lent->checksums().empty()) {
       const LevelChecksums checksums = checksums_from_wire(lent->checksums());
       require_wire(fingerprint_of(checksums) == need.key.fingerprint, "fingerprint");
-      const IndexBox box = stored_box(geometry, IndexBox::of(geometry.block_at(need.key.corner)), need.key.level);
+      const IndexBox box = BlockTree(geometry).voxels_of(need.block, need.key.level, kBorder);
       need.hold({checksums, TileSet(std::make_shared<const TileIndex>(box, checksums[need.key.level], bytes))});
     } else if (!bytes.empty()) {
       require_wire(need.held.has_value(), "loan");

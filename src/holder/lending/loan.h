@@ -26,6 +26,7 @@ using ChooseTiles = std::function<TileSelection(const TileIndex&)>;
 // What a borrower needs of one brick, and has so far.
 struct Need {
   BrickKey key;
+  TreeBox block;
   ChooseTiles choose;
   std::optional<CheckedTiles> held;
   TileSelection wanted;  // Follows `held`'s index.

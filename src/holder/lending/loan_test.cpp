@@ -51,7 +51,7 @@ class LoanTest : public testing::Test {
   const CheckedTiles copy = whole_copy(0);
   const BrickKey key{{1, 0}, 0, 0, 0, fingerprint_of(copy.checksums)};
   wire::LoanTerms terms;
-  std::vector<Need> needs{{key, [](const TileIndex& index) { return index.all_of(kCorner); }}};
+  std::vector<Need> needs{{key, {}, [](const TileIndex& index) { return index.all_of(kCorner); }}};
 };
 
 TEST_F(LoanTest, BringsTheChosenTilesAloneInStepsOfAnySize) {
@@ -64,7 +64,7 @@ TEST_F(LoanTest, BringsTheChosenTilesAloneInStepsOfAnySize) {
 TEST_F(LoanTest, ABorrowerLendsWhatItHasAndAnotherLenderTheRest) {
   borrow_all_from(copy);
   const CheckedTiles part = needs[0].held.value();
-  needs = {{key, [](const TileIndex& index) { return index.everything(); }}};
+  needs = {{key, {}, [](const TileIndex& index) { return index.everything(); }}};
   EXPECT_EQ(borrow_all_from(part), 2);
   EXPECT_FALSE(needs[0].is_met());
   borrow_all_from(copy);

@@ -37,9 +37,8 @@ StripeMask lowest_bits(StripeMask mask, int count) {
 
 size_t bytes_of_bricks(const Subject& subject, const Task& task) {
   size_t bytes = 0;
-  for_each_brick(subject, task, [&](size_t, const BrickKey& key, bool is_new) {
-    if (is_new) bytes += brick_bytes(subject.geometry, key);
-  });
+  const BlockTree tree(subject.geometry);
+  for (const BrickUse& use : bricks_of(subject, task).uses) bytes += brick_bytes(tree, use.stored, use.key.level);
   return bytes;
 }
 

@@ -27,7 +27,7 @@ class DrawQueueTest : public testing::Test {
     const Task task{.id = id,
                     .priority = priority,
                     .time_left = time_left,
-                    .blocks = IndexBox::of({0, 0, 0}),
+                    .scenes = {TreeRange::of({})},
                     .levels = std::make_shared<const std::vector<Level>>(1, 0),
                     .fingerprints = {0},
                     .stripes = kAllStripes,

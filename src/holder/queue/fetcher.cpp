@@ -38,9 +38,10 @@ void Fetcher::Tally::add(const Fetch& fetch) {
 }
 
 void Fetcher::provide_for(Job& job) {
-  for_each_brick(*job.subject, job.task, [&](size_t offset, const BrickKey& key, bool is_new) {
-    if (!is_new) return;
-    Fetch& fetch = job.fetches.emplace_back(key, brick_bytes(job.subject->geometry, key), is_of_colours(job, offset));
+  const BlockTree tree(job.subject->geometry);
+  for (const BrickUse& use : bricks_of(*job.subject, job.task).uses) {
+    const BrickKey& key = use.key;
+    Fetch& fetch = job.fetches.emplace_back(Fetch{use, brick_bytes(tree, use.stored, key.level)});
     if (!job.is_prefetch) cache_.note_use(key);
     fetch.state = look_up_ ? look_up_(job, fetch) : cache_.find(key, BrickForm::coded) ? FetchState{0} : FetchState{};
     fetch.was_cached = fetch.state.bytes_left.has_value();
@@ -50,8 +51,8 @@ void Fetcher::provide_for(Job& job) {
           fetch.brick_bytes * (unknown.fetches > 0 ? unknown.decoded_bytes / unknown.brick_bytes : 1);
     }
     if (fetch.state.is_loaded() && !job.is_prefetch) tally(fetch);
-    if (fetch.state.is_worth_keeping && !job.is_prefetch) prefetch_used(job.subject->geometry, key);
-  });
+    if (fetch.state.is_worth_keeping && !job.is_prefetch) prefetch_used(job.subject->geometry, use);
+  }
 }
 
 void Fetcher::tally(const Fetch& fetch) {
@@ -64,25 +65,28 @@ void Fetcher::tally(const Fetch& fetch) {
 }
 
 void Fetcher::prefetch_region(const Geometry& geometry, const RegionKey& region) {
-  prefetches_.push_back({geometry, brick_of(region, kCoarsest)});
+  prefetches_.push_back({geometry, brick_of(region, kCoarsest), BlockTree(geometry).leaf(region.corner)});
 }
 
-void Fetcher::prefetch_used(const Geometry& geometry, const BrickKey& key) {
-  std::erase_if(used_, [&](const Prefetch& prefetch) { return prefetch.key == key; });
-  used_.push_front({geometry, key, true});
+void Fetcher::prefetch_used(const Geometry& geometry, const BrickUse& use) {
+  std::erase_if(used_, [&](const Prefetch& prefetch) { return prefetch.key == use.key; });
+  used_.push_front({geometry, use.key, use.drawn.first(), true});
   if (used_.size() > kMostUsedPrefetches) used_.pop_back();
 }
 
 void Fetcher::begin(const Prefetch& prefetch) {
-  const auto& [geometry, key, decodes] = prefetch;
+  const auto& [geometry, key, inside, decodes] = prefetch;
   prefetching_ = std::make_shared<Job>();
   prefetching_->is_prefetch = true;
   prefetching_->keeps_decoded = decodes;
   prefetching_->subject = std::make_shared<const Subject>(key.of, geometry, View(), key.fingerprint);
-  prefetching_->task = {.blocks = IndexBox::of(geometry.block_at(key.corner)),
+  prefetching_->task = {.scenes = {TreeRange::of(inside)},
                         .levels = std::make_shared<const std::vector<Level>>(1, key.level),
                         .region = key.region,
-                        .fingerprints = {key.fingerprint}};
+                        .fingerprints = {key.fingerprint},
+                        .ids = {key.corner},
+                        .bits = key.bits,
+                        .from_parts = key.part != kWholeBlock};
   provide_for(*prefetching_);
   if (prefetching_->fetches.front().state.is_loaded()) prefetching_.reset();
 }
@@ -93,7 +97,7 @@ std::shared_ptr<Job> Fetcher::next_prefetch() {
     if (cache_.used_bytes() >= cache_.limit_bytes() / 2) continue;
     const Prefetch prefetch = prefetches_.front();
     begin(prefetch);
-    if (!prefetch.decodes) prefetches_.push_back({prefetch.geometry, prefetch.key, true});
+    if (!prefetch.decodes) prefetches_.push_back({prefetch.geometry, prefetch.key, prefetch.inside, true});
   }
   return prefetching_;
 }

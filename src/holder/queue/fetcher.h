@@ -89,6 +89,7 @@ class Fetcher {
   struct Prefetch {
     Geometry geometry;
     BrickKey key;
+    TreeBox inside;  // Any block or part of it.
     bool decodes = false;
   };
 
@@ -97,7 +98,7 @@ class Fetcher {
     Time until;
   };
 
-  void prefetch_used(const Geometry& geometry, const BrickKey& key);
+  void prefetch_used(const Geometry& geometry, const BrickUse& use);
   void begin(const Prefetch& prefetch);
   double bytes_left(const Fetch& fetch) const;
   void tally(const Fetch& fetch);

@@ -19,14 +19,14 @@ class ReadingTest : public testing::Test {
   ReadingTest() { queue.probed(kSpeed, 1); }
 
   static Index3 place(int brick) { return {brick, 1, 0}; }
-  static BrickTag tag(int brick) { return tag_of(brick_around({}, kGeometry, place(brick), 0, 0)); }
+  static BrickTag tag(int brick) { return tag_of(brick_around({}, kGeometry, {place(brick)}, 0, 0)); }
 
   // A task that is quick to draw. Bricks count from 1.
   void add(TaskId id, int brick, Duration time_left = 60s, Priority priority = Priority::normal, Level region = 0) {
     const Task task{.id = id,
                     .priority = priority,
                     .time_left = time_left,
-                    .blocks = IndexBox::of(place(brick)),
+                    .scenes = {{IndexBox::of(place(brick))}},
                     .levels = std::make_shared<const std::vector<Level>>(1, region),
                     .region = region,
                     .fingerprints = {0},
@@ -43,7 +43,7 @@ class ReadingTest : public testing::Test {
   }
 
   bool has(int brick) const {
-    return brick_cache.find(brick_around({}, kGeometry, place(brick), 0, 0), BrickForm::coded).has_value();
+    return brick_cache.find(brick_around({}, kGeometry, {place(brick)}, 0, 0), BrickForm::coded).has_value();
   }
 
   void read_step() {
@@ -115,7 +115,7 @@ class ShortOfMemoryTest : public ReadingTest {
   void order(TaskId id, int first_brick, int bricks, Duration time_left = 60s) {
     const Task task{.id = id,
                     .time_left = time_left,
-                    .blocks = {place(first_brick), {first_brick + bricks, 2, 1}},
+                    .scenes = {{{place(first_brick), {first_brick + bricks, 2, 1}}}},
                     .levels = std::make_shared<const std::vector<Level>>(bricks, 0),
                     .fingerprints = std::vector<Fingerprint>(bricks),
                     .stripes = 1,

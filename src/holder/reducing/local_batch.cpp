@@ -218,7 +218,7 @@ std::vector<TileSet> LocalBatch::read_slab(SlabScan& scan, const std::vector<boo
       *request.mutable_geometry() = to_wire(plan_.geometry);
       request.set_grant(order_.fields(static_cast<int>(field)).grant());
       std::optional<CheckedTiles>& index = scan.peers_indices[field];
-      Need need{brick_of(key, level), choose};
+      Need need{brick_of(key, level), BlockTree(plan_.geometry).leaf(key.block), choose};
       if (index) need.hold(*index);
       if (!need.is_met()) need = fetch(*sources, std::move(request), need);
       if (chosen.empty()) index = need.held;

@@ -1,10 +1,12 @@
 // How a frame's partial images share packing's part of the margin, though none knows of the others.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "common/view/stripe.h"
 #include "common/volume/far_places.h"
+#include "common/volume/tree_box.h"
 #include "common/volume/voxel_rays.h"
 
 namespace dlvr {
@@ -19,13 +21,16 @@ struct StripeAllowance {
 // so the shares of disjoint boxes that one ray meets sum to at most 1.
 class Allowances {
  public:
+  // For the box around `scenes`. `geometry` is tier 0's, and `layers` is as in Task.
+  Allowances(const Geometry& geometry, const View& view, std::span<const TreeRange> scenes, uint32_t layers)
+      : Allowances(NearZero(geometry, view), scenes, layers) {}
   Allowances(const Geometry& geometry, const View& view, const IndexBox& blocks)
-      : Allowances(NearZero(geometry, view), blocks) {}
+      : Allowances(geometry, view, std::array{TreeRange{blocks}}, 0) {}
 
   StripeAllowance of(const Stripe& stripe) const;
 
  private:
-  Allowances(const NearZero& near, const IndexBox& blocks);
+  Allowances(const NearZero& near, std::span<const TreeRange> scenes, uint32_t layers);
 
   double share_of_ray(int x, int y) const;
 
@@ -33,6 +38,7 @@ class Allowances {
   Box box_;
   double levels_, pixels_across_, pixels_down_;
   double even_share_;  // Among the most blocks that a ray can meet.
+  double even_part_;   // So much is shared evenly, and the rest by the rays' ways.
 };
 
 }  // namespace dlvr

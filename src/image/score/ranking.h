@@ -13,6 +13,7 @@
 
 namespace dlvr {
 
+// A block, or a part of one. All its figures are then the part's own.
 struct RankedBlock {
   BlockId id = 0;
   float score = 0;  // The picture error that finer detail would remove, per unit of effort.
@@ -28,6 +29,7 @@ struct RankedBlock {
   float pitch = 1;                            // Between neighbouring pixels' rays there, in voxels.
   float thinness = 0;                         // Of the ray caster's cells that hold opacity, the share that is clear.
   bool is_on_edge = false;                    // Of the volume or the clip box, which shows as a sharp line.
+  Part part = kWholeBlock;
 };
 
 // The visible blocks, the highest score first.

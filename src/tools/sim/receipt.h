@@ -13,8 +13,7 @@ struct Receipt {
   size_t bytes = 0;  // Its padding included.
   FrameId frame = 0;
   uint32_t timestep = 0;
-  IndexBox blocks;
-  uint64_t levels_checksum = 0;
+  TaskId task = 0;
   StripeMask stripes = 0;
   Size rays;
 

@@ -20,8 +20,6 @@ constexpr double kSketchSeconds = 2e-3, kTickSecondsPerFrame = 50e-6;
 constexpr Duration kLoopMeasureInterval = std::chrono::milliseconds(100);
 constexpr double kSketchBytesPerPixel = 0.45, kPngBytesPerPixel = 0.75, kOrderBytes = 250, kTaskBytes = 120;
 
-constexpr Rank kUnlisted = ~Rank{0};
-
 RayGrid grid_of(const RankedView& ranked_view, const std::optional<Size>& fewer_rays) {
   RayGrid grid = 0;
   while (ranked_view.fewer_rays(grid) != fewer_rays) ++grid;
@@ -97,34 +95,35 @@ Expense SimGateway::expense(const Job& job) const {
   const RayGrid grid = grid_of(ranked_view, job.subject->view.fewer_rays);
   Expense expense;
   int blocks = 0;
-  for (int64_t n = 0; n < task.blocks.count(); ++n) {
-    if ((*task.levels)[n] == kMissing) continue;
-    const Rank rank = truth->second.rank_of[world_.geometry.block_id(task.blocks.at(n))];
+  for_each_drawn_block(world_.geometry, task, [&](const DrawnBlock& drawn) {
+    const Rank rank = truth->second.rank_of(drawn);
     const RankedBlock& block = ranked_view.ranking()[rank];
     const auto [first, end] = ranked_view.stripes_in(grid, block.first_stripe, block.end_stripe);
     int stripes = 0;
     for (int stripe = first; stripe < end; ++stripe) stripes += (task.stripes & stripe_bit(stripe)) != 0;
     const double part = static_cast<double>(stripes) / std::max(end - first, 1);
-    expense.effort += part * ranked_view.estimate(rank, grid).effort[(*task.levels)[n]];
+    expense.effort += part * ranked_view.estimate(rank, grid).effort[drawn.level];
     expense.pixels += part * ray_share(grid) * block.pixels;
     ++blocks;
-  }
+  });
   expense.pixels /= std::cbrt(blocks);
   expense.effort += kEffortPerPixel * expense.pixels;
   return expense;
 }
 
-double SimGateway::share_seen(FrameId frame, BlockId block) const {
+double SimGateway::share_seen(FrameId frame, const DrawnBlock& block) const {
   const auto truth = truths_.find(frame);
-  return truth == truths_.end() ? 1 : truth->second.ranked_view->ranking()[truth->second.rank_of[block]].seen;
+  return truth == truths_.end() ? 1 : truth->second.ranked_view->ranking()[truth->second.rank_of(block)].seen;
 }
 
 void SimGateway::rank(FrameId frame, const View& view, const ReadyTimestep& timestep) {
   Truth& truth = truths_[frame];
   truth.ranked_view = std::make_shared<const RankedView>(*timestep.facts, view);
-  truth.rank_of.assign(world_.geometry.block_count(), kUnlisted);
-  for (Rank rank = 0; rank < truth.ranked_view->ranking().size(); ++rank)
-    truth.rank_of[truth.ranked_view->ranking()[rank].id] = rank;
+  truth.rank_of_block.resize(world_.geometry.block_count());
+  for (Rank rank = 0; rank < truth.ranked_view->ranking().size(); ++rank) {
+    const RankedBlock& block = truth.ranked_view->ranking()[rank];
+    (block.part == kWholeBlock ? truth.rank_of_block[block.id] : truth.rank_of_part[{block.id, block.part}]) = rank;
+  }
   const Time ranked = workers_.use(1e-3 + kRankSecondsPerBlock * world_.geometry.block_count());
   world_.timeline.at(ranked, [this, frame, ranked_view = truth.ranked_view] {
     on_loop(kSketchSeconds, [=, this] { scheduler_.ranked(frame, ranked_view, world_.timeline.now()); });
@@ -190,48 +189,50 @@ void SimGateway::check_parts(FrameId frame, const Picture& picture, const Truth&
   const auto fail = [&](const char* what) {
     world_.violations.push_back({"picture", fmt::format("frame {}: {}", frame, what)});
   };
-  std::map<IndexBox, std::pair<uint64_t, StripeMask>> drawn;
+  std::map<TaskId, const Task*> tasks;
+  for (const auto& [holder, task] : truth.sent) tasks[task.id] = &task;
+  // The tasks of one partial image share their levels.
+  std::map<const std::vector<Level>*, std::pair<const Task*, StripeMask>> drawn;
   for (const PackedPart& part : picture.parts) {
     for (const Receipt& receipt : Receipt::all_in(*part.packed)) {
-      auto& [levels, stripes] = drawn.try_emplace(receipt.blocks, receipt.levels_checksum, 0).first->second;
       if (receipt.frame != frame || receipt.timestep != manifest.request.timestep || receipt.rays != manifest.rays())
-        fail("a part of another view");
-      if (levels != receipt.levels_checksum || (stripes & receipt.stripes & part.stripes))
-        fail("a part is drawn twice");
+        return fail("a part of another view");
+      const Task* task = tasks.at(receipt.task);
+      StripeMask& stripes = drawn.try_emplace(task->levels.get(), task, 0).first->second.second;
+      if (stripes & receipt.stripes & part.stripes) fail("a part is drawn twice");
       stripes |= receipt.stripes & part.stripes;
     }
   }
   const RayGrid grid = grid_of(*truth.ranked_view, manifest.fewer_rays);
-  size_t covered = 0;
-  for (const auto& [blocks, drawing] : drawn) {
-    std::vector<Level> levels(blocks.count(), kMissing);
-    for (int64_t n = 0; n < blocks.count(); ++n) {
-      const Rank rank = truth.rank_of[world_.geometry.block_id(blocks.at(n))];
-      if (rank == kUnlisted) continue;
-      levels[n] = manifest.levels[rank];
-      ++covered;
+  std::vector<Level> levels(manifest.levels.size(), kMissing);
+  bool lacks_stripe = false, repeats_block = false;
+  for (const auto& entry : drawn) {
+    for_each_drawn_block(world_.geometry, *entry.second.first, [&](const DrawnBlock& one) {
+      const Rank rank = truth.rank_of(one);
+      repeats_block |= std::exchange(levels[rank], one.level) != kMissing;
       const RankedBlock& block = truth.ranked_view->ranking()[rank];
       const auto [first, end] = truth.ranked_view->stripes_in(grid, block.first_stripe, block.end_stripe);
-      for (int stripe = first; stripe < end; ++stripe) {
-        if (!(drawing.second & stripe_bit(stripe))) return fail("a stripe is lacking");
-      }
-    }
-    if (checksum(std::as_bytes(std::span(levels))) != drawing.first) fail("a part has other levels than the manifest");
+      for (int stripe = first; stripe < end; ++stripe) lacks_stripe |= !(entry.second.second & stripe_bit(stripe));
+    });
   }
-  if (covered + std::ranges::count(manifest.levels, kMissing) != manifest.levels.size()) fail("a block is not drawn");
+  if (lacks_stripe) fail("a stripe is lacking");
+  if (repeats_block) fail("a block is drawn twice");
+  if (levels != manifest.levels) fail("the parts have other levels than the manifest");
 }
 
 void SimGateway::check_truth_of(const Event& event, uint32_t timestep, const Truth& truth) {
   const HolderId holder = std::stoi(event.holder.substr(1));
   const auto [first, last] = truth.sent.equal_range(holder);
-  for (const BlockId block : event.blocks) {
-    const auto asked_for_it = [&](const auto& entry) {
-      const Task& task = entry.second;
-      const Index3 at = world_.geometry.block_at(block);
-      return task.blocks.contains(IndexBox::of(at)) && (*task.levels)[task.blocks.offset(at)] == event.level;
-    };
+  std::set<std::pair<BlockId, Part>> asked;
+  for (auto sent = first; sent != last && event.sent_ms; ++sent) {
+    for_each_drawn_block(world_.geometry, sent->second, [&](const DrawnBlock& block) {
+      if (block.level == event.level) asked.emplace(block.id, part_of(block.box));
+    });
+  }
+  for (size_t n = 0; n < event.blocks.size(); ++n) {
+    const BlockId block = event.blocks[n];
     const bool is_true = world_.holds(holder, timestep, block, event.level) &&
-                         (event.sent_ms ? std::any_of(first, last, asked_for_it) : event.kind == EventKind::failure) &&
+                         (event.sent_ms ? asked.contains({block, event.part(n)}) : event.kind == EventKind::failure) &&
                          (event.kind == EventKind::timeout || world_.machines[holder].ever_failed);
     if (!is_true)
       world_.violations.push_back({"order.event", fmt::format("{} is blamed for block {}", event.holder, block)});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/protocol/task_blocks.h"
 #include "gateway/schedule/scheduler.h"
 #include "tools/sim/fair_link.h"
 #include "tools/sim/sim_holder.h"
@@ -43,12 +44,17 @@ class SimGateway : private SchedulerHost {
   void take(HolderId holder, const HolderLoad& load, TaskResult result, Duration delay);
   Expense expense(const Job& job) const;
   // Of a block's tiles, by the frame's view.
-  double share_seen(FrameId frame, BlockId block) const;
+  double share_seen(FrameId frame, const DrawnBlock& block) const;
 
  private:
   struct Truth {
+    Rank rank_of(const DrawnBlock& block) const {
+      return block.box.is_part() ? rank_of_part.at({block.id, part_of(block.box)}) : rank_of_block[block.id];
+    }
+
     std::shared_ptr<const RankedView> ranked_view;
-    std::vector<Rank> rank_of;
+    std::vector<Rank> rank_of_block;
+    std::map<std::pair<BlockId, Part>, Rank> rank_of_part;
     std::multimap<HolderId, Task> sent;
   };
 

@@ -153,10 +153,10 @@ bool SimHolder::lacks(BlockId corner) {
 double SimHolder::share_needed(const Job& job, const BrickKey& key) const {
   const Geometry& geometry = job.subject->geometry;
   double blocks = 0;
-  for_each_brick(*job.subject, job.task, [&](size_t offset, const BrickKey& own, bool) {
-    if (own != key) return;
-    const BlockId block = geometry.block_id(job.task.blocks.at(offset));
-    blocks += std::min(gateways_[job.requester].share_seen(job.frame, block) * (1 << key.level), 1.0);
+  for_each_drawn_block(geometry, job.task, [&](const DrawnBlock& block) {
+    if (block.level != key.level || (!key.region && block.id != key.corner)) return;
+    const double seen = std::min(gateways_[job.requester].share_seen(job.frame, block) * (1 << key.level), 1.0);
+    blocks += block.box.is_part() ? seen / 8 : seen;
   });
   const int edge = key.region ? region_edge(geometry.block, key.region) : 1;
   return blocks / geometry.cell_around(geometry.block_at(key.corner), edge).count();
@@ -166,7 +166,7 @@ double SimHolder::share_needed(const Job& job, const BrickKey& key) const {
 double SimHolder::draw(Slice& slice) {
   const Job& job = *slice.job;
   const Task& task = job.task;
-  const uint64_t place = job.subject->geometry.block_id(task.blocks.low);
+  const uint64_t place = corner_of(job.subject->geometry, task);
   if (lacks(place)) slice.failure = ResultKind::absent;
   if (slice.failure) return 0;
   size_t decoded_bytes = 0;
@@ -187,8 +187,7 @@ double SimHolder::draw(Slice& slice) {
                                                     (task.thrifty ? kThriftyShare : 1)),
               job.frame,
               job.subject->timestep.timestep,
-              task.blocks,
-              checksum(std::as_bytes(std::span(*task.levels))),
+              task.id,
               slice.stripes,
               job.subject->view.rays()}
           .packed();

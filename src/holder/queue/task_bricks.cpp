@@ -1,0 +1,71 @@
+#include "holder/queue/task_bricks.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+namespace dlvr {
+namespace {
+
+// A region may serve both whole blocks and parts, and its range is then one of parts.
+void widen(TreeRange& range, const TreeBox& box, const BlockTree& tree) {
+  if (box.depth == range.depth) {
+    range.places = enclosing(range.places, IndexBox::of(box.at));
+    return;
+  }
+  if (box.depth > range.depth) {
+    for (int axis = 0; axis < 3; ++axis) range.places.low[axis] *= 2, range.places.high[axis] *= 2;
+    range.depth = box.depth;
+  }
+  range.places = overlap(enclosing(range.places, box.places_at(range.depth)), tree.geometry_of(range.first()).grid());
+}
+
+}  // namespace
+
+TaskBricks bricks_of(const Subject& subject, const Task& task) {
+  const BlockTree tree(subject.geometry);
+  TaskBricks bricks{.use_of_block = std::vector(task.levels->size(), TaskBricks::kNone)};
+  std::vector<BrickUse>& uses = bricks.uses;
+  std::vector<BrickUse> colours;
+  size_t drawn = 0;
+  const auto add = [&](const DrawnBlock& block) {
+    const TreeBox stored = task.from_parts ? block.box : tree.region_around(block.box, task.region);
+    BrickKey key{subject.timestep,
+                 task.region,
+                 block.level,
+                 task.region ? tree.id_of(stored) : block.id,
+                 task.is_from_blocks() ? task.fingerprints[drawn] : subject.content,
+                 part_of(stored),
+                 task.bits};
+    uses.push_back({key, stored, TreeRange::of(block.box)});
+    if (subject.colours) {
+      key.of = subject.colours->timestep;
+      key.fingerprint = task.is_from_blocks() ? task.colour_fingerprints[drawn] : subject.colours->content;
+      key.bits = kEveryBit;
+      colours.push_back({key, stored, TreeRange::of(block.box), true});
+    }
+    return static_cast<int32_t>(uses.size() - 1);
+  };
+  // A region's blocks at one level share a brick, and so do a block's parts.
+  boost::unordered_flat_map<uint64_t, int32_t> shared;
+  for_each_drawn_block(subject.geometry, task, [&](const DrawnBlock& block) {
+    int32_t& use = bricks.use_of_block[block.offset];
+    if (task.region || (block.box.is_part() && !task.from_parts)) {
+      const auto [known, is_new] = shared.try_emplace(uint64_t{task.region ? 0 : block.id} * kLevels + block.level);
+      if (is_new) known->second = add(block);
+      widen(uses[use = known->second].drawn, block.box, tree);
+    } else {
+      use = add(block);
+    }
+    ++drawn;
+  });
+  for (size_t n = 0; n < colours.size(); ++n) colours[n].drawn = uses[n].drawn;
+  uses.insert(uses.end(), colours.begin(), colours.end());
+  return bricks;
+}
+
+std::shared_ptr<const TileChooser> make_chooser(const Subject& subject, const BrickUse& use) {
+  const Geometry geometry = BlockTree(subject.geometry).geometry_of(use.drawn.first());
+  return std::make_shared<const TileChooser>(use.is_of_colours ? TileChooser::for_colours(geometry, subject.view)
+                                                               : TileChooser(geometry, subject.view));
+}
+
+}  // namespace dlvr
