@@ -115,7 +115,7 @@ Precision precision_for(const Brick& brick, const IndexBox& voxels, const Optics
   if (edges_show && rounding.crowds_planes) return Precision::doubles;
   // Values that floats cannot draw at all could spoil the other rays of a beam.
   if (rounding.most_change(whole) < 0) steep = nullptr;
-  const bool values_fit = whole.change_between(brick.range.low, brick.range.high) <= rounding.most_change(whole) ||
+  const bool values_fit = whole.change_at(brick.steepness) <= rounding.most_change(whole) ||
                           allows_cells(brick, brick.cells_around(voxels), optics, rounding, steep);
   if (!values_fit) return Precision::doubles;
   return edges_show ? Precision::checked : Precision::floats;

@@ -127,9 +127,9 @@ Precision BoxFinder::precision_of(const Paint& paint, const Index3& block, const
   for (const IndexBox& voxels : steep) spots.push_back({on_stage(paint, voxels)});
   Rounding on_planes = rounding;
   on_planes.sample_error = kSlipOnPlanes * kSlipPerSpan * paint.span / (1 << level);
-  if (precision == Precision::floats &&
-      precision_for(paint.brick, own, optics_, paint.sensitivity, on_planes, nullptr) == Precision::doubles)
-    precision = Precision::checked;
+  // Checking the samples costs less than a search for the cliffs would.
+  if (!(paint.sensitivity.change_at(paint.brick.steepness) <= on_planes.most_change(paint.sensitivity)))
+    precision = std::max(precision, Precision::checked);
   if (!colouring_) return precision;
   const Brick* colours = colour_brick_of(block);
   const IndexBox coloured = colours ? covered_voxels(geometry_, IndexBox::of(block), *colours) : IndexBox{};

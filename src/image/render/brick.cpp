@@ -103,12 +103,19 @@ HWY_FLATTEN void widen_cells(Brick& brick, const Voxels& part) {
   brick.cell_shift == 1 ? widen_cells_of<2>(brick, part) : widen_cells_of<4>(brick, part);
 }
 
-ValueRange range_of_cells(const Brick& brick) {
-  Floats low = splat(kInfinity), high = splat(-kInfinity);
+// An empty or constant cell can give a share of NaN.
+void sum_up_cells(Brick& brick) {
+  const Floats zero = hn::Zero(kFloats);
+  Floats lowest = splat(kInfinity), highest = splat(-kInfinity), difference = zero, share = zero;
   for (int64_t n = 0, count = brick.cells.count(); n < count; n += kLanes) {
-    low = hn::Min(low, load(&brick.cell_lows[n])), high = hn::Max(high, load(&brick.cell_highs[n]));
+    const Floats low = load(&brick.cell_lows[n]), high = load(&brick.cell_highs[n]);
+    lowest = hn::Min(lowest, low), highest = hn::Max(highest, high);
+    difference = max_skipping_nan(high - low, difference);
+    share = max_skipping_nan((high - low) / hn::Abs(hn::Max(hn::Max(low, hn::Neg(high)), zero)), share);
   }
-  return {hn::GetLane(hn::MinOfLanes(kFloats, low)), hn::GetLane(hn::MaxOfLanes(kFloats, high))};
+  const auto most = [](Floats values) { return hn::GetLane(hn::MaxOfLanes(kFloats, values)); };
+  brick.range = {-most(hn::Neg(lowest)), most(highest)};
+  brick.steepness = {most(difference), most(share)};
 }
 
 bool any_is_no_data(const float* values, int64_t count) {
@@ -130,7 +137,7 @@ namespace dlvr {
 namespace {
 
 HWY_EXPORT(widen_cells);
-HWY_EXPORT(range_of_cells);
+HWY_EXPORT(sum_up_cells);
 HWY_EXPORT(any_is_no_data);
 
 // 64 a side and a border, which about fill a core's own cache.
@@ -235,12 +242,12 @@ void Brick::clear_cells() {
 }
 
 void Brick::find_range() {
-  range = HWY_DYNAMIC_DISPATCH(range_of_cells)(*this);
+  HWY_DYNAMIC_DISPATCH(sum_up_cells)(*this);
   if (range.low > -INFINITY && range.high < INFINITY) return;
   std::ranges::replace_if(voxels.values, [](float value) { return std::isinf(value); }, NAN);
   clear_cells();
   HWY_DYNAMIC_DISPATCH(widen_cells)(*this, voxels);
-  range = HWY_DYNAMIC_DISPATCH(range_of_cells)(*this);
+  HWY_DYNAMIC_DISPATCH(sum_up_cells)(*this);
 }
 
 void Brick::warm() const {

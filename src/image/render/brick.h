@@ -7,6 +7,7 @@
 
 #include "common/volume/voxels.h"
 #include "image/render/pieces.h"
+#include "image/rounding/sensitivity.h"
 
 namespace dlvr {
 
@@ -52,6 +53,7 @@ class Brick {
   IndexBox cells;
   std::vector<float> cell_lows, cell_highs;
   ValueRange range{};
+  Steepness steepness;  // As far as the cells tell.
 
  private:
   void take(const Geometry& geometry, Voxels source);

@@ -49,25 +49,20 @@ DLVR_PASS void keep_below_planes(const Site& site, int axis, const Packet* packe
 // Tells where values differ so much that a sample's slip between them shows.
 class Cliffs {
  public:
-  Cliffs(const BoxToDraw& box, const Stage& stage, const Optics& optics) : table_(optics.sensitivities) {
+  Cliffs(const BoxToDraw& box, const Stage& stage, const Optics& optics)
+      : table_(optics.sensitivities), whole_(table_.over(box.brick->range.low, box.brick->range.high)) {
     const double edge = (1 << box.brick->voxels.level) * stage.step_length / std::ranges::min(stage.voxels_per_step);
     most_change_ = kMostRoundingError / (kSlipOnPlanes * box.slip * edge);
   }
 
-  bool lie_in(const Grid& grid, const IndexBox& cells) const {
-    IndexBox voxels = cells;
-    for (int& high : voxels.high) ++high;
-    float low = kInfinity, high = -kInfinity;
-    for (int64_t n = 0; n < voxels.count(); ++n) {
-      const auto [x, y, z] = voxels.at(n);
-      const float value = grid.values[x + y * grid.row + z * grid.plane];
-      low = std::min(low, value), high = std::max(high, value);  // Both pass over NaN.
-    }
-    return low < high && table_.over(low, high).change_between(low, high) > most_change_;
+  bool lie_within(float low, float high) const {
+    return whole_.change_between(low, high) > most_change_ &&
+           table_.over(low, high).change_between(low, high) > most_change_;
   }
 
  private:
   const SensitivityTable& table_;
+  Sensitivity whole_;  // It rules out most values at once.
   double most_change_;
 };
 
@@ -85,14 +80,21 @@ HWY_NOINLINE inline bool is_in_doubt(const Site& site, const Cliffs& cliffs, con
   }
   if (cells.count() == 1) return false;
   const Grid& grid = site.grid;
+  float low = kInfinity, high = -kInfinity;
   int64_t without_data = 0;
-  for (int64_t n = 0; n < cells.count(); ++n) {
-    const auto [x, y, z] = cells.at(n);
-    const float* first = grid.values + x + y * grid.row + z * grid.plane;
-    const auto lacks_row = [&](int64_t row) { return std::isunordered(first[row], first[row + 1]); };
-    without_data += lacks_row(0) || lacks_row(grid.row) || lacks_row(grid.plane) || lacks_row(grid.plane + grid.row);
+  for (int z = cells.low[2]; z < cells.high[2]; ++z) {
+    for (int y = cells.low[1]; y < cells.high[1]; ++y) {
+      for (int x = cells.low[0]; x < cells.high[0]; ++x) {
+        bool lacks_data = false;
+        unrolled<8>([&](int n) {
+          const float value = grid.values[x + n % 2 + (y + n / 2 % 2) * grid.row + (z + n / 4) * grid.plane];
+          low = std::min(low, value), high = std::max(high, value), lacks_data |= std::isnan(value);
+        });
+        without_data += lacks_data;
+      }
+    }
   }
-  return without_data > 0 ? without_data < cells.count() : cliffs.lie_in(grid, cells);
+  return without_data > 0 ? without_data < cells.count() : cliffs.lie_within(low, high);
 }
 
 // Appends their places in the stripe's quads. `first_packet` is that of the route's first beam.

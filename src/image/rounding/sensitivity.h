@@ -32,6 +32,12 @@ bool fits_floats(const TransferPoint& a, const TransferPoint& b, Scale scale);
 // The values that the kernel's samples can have, among voxels from `low` to `high`.
 std::pair<double, double> with_overshoot(double low, double high);
 
+// The most by which neighbouring voxels differ: in itself, and as a share of the smaller one's size. The share is
+// infinite if they may differ in sign.
+struct Steepness {
+  float difference = 0, share = 0;
+};
+
 // The worst that holds among some values. Opacities are optical depths per unit of the dataset's length.
 struct Sensitivity {
   // It is infinite where floats cannot hold the values or the function, or cannot tell its colours apart.
@@ -46,6 +52,10 @@ struct Sensitivity {
     // On a step that reaches down to smaller values, steeper slopes there count for less.
     const double least_size = (a > 0) == (b > 0) ? std::min(std::abs(a), std::abs(b)) : 0;
     return std::abs(b - a) * (slope * least_size > relative_slope ? relative_slope / least_size : slope);
+  }
+  // The same for any two such neighbours.
+  double change_at(const Steepness& most) const {
+    return slope == 0 ? 0 : std::min(slope * most.difference, relative_slope * most.share);
   }
 };
 
