@@ -1,14 +1,20 @@
 #include "tools/source/source.h"
 
+#include "common/base/check.h"
 #include "common/base/huge_pages.h"
 
 namespace dlvr {
 
-Voxels read_voxels(const VolumeSource& source, const IndexBox& box) {
+void VolumeSource::read_tier(int tier, const IndexBox& box, std::span<float> values) const {
+  DLVR_CHECK(tier == 0);
+  read(box, values);
+}
+
+Voxels read_voxels(const VolumeSource& source, const IndexBox& box, int tier) {
   Voxels voxels{.box = box};
   reserve_huge(voxels.values, box.count());
   voxels.values.resize(box.count());
-  source.read(box, voxels.values);
+  source.read_tier(tier, box, voxels.values);
   return voxels;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <string_view>
 
 #include "common/volume/voxels.h"
 
@@ -22,9 +23,15 @@ class VolumeSource {
 
   // Fills `values` with `box`, which lies inside the volume, x fastest. Throws a Fault if a file cannot be read.
   virtual void read(const IndexBox& box, std::span<float> values) const = 0;
+
+  // A refined timestep's tree, in the digits of the API. Empty for a uniform one.
+  virtual std::string_view split() const { return {}; }
+
+  // Like read(), from the field of a tier of that tree.
+  virtual void read_tier(int tier, const IndexBox& box, std::span<float> values) const;
 };
 
-Voxels read_voxels(const VolumeSource& source, const IndexBox& box);
+Voxels read_voxels(const VolumeSource& source, const IndexBox& box, int tier = 0);
 
 // The four levels of a block, as an upload of it would store them.
 BlockLevels read_levels(const VolumeSource& source, const Geometry& geometry, BlockId block);
