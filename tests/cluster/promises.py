@@ -30,7 +30,7 @@ class Task:
 
     gateway: str
     timestep: int
-    blocks: set[str]  # "ID@LEVEL"
+    blocks: set[str]  # "ID@LEVEL", or "ID.PART@LEVEL"
     asked_at: float
     hopeless: bool
     answer: str = ""  # "declined" or "absent"
@@ -133,13 +133,13 @@ def check_stream(record: Record, user: User) -> Iterator[str]:
 
 
 def check_manifests(record: Record) -> Iterator[str]:
-    rankings: dict[str, tuple[list[int], list[float]]] = {}
+    rankings: dict[str, tuple[object, ...]] = {}
     for exchange in record.exchanges:
         for frame in exchange.frames:
             echo, blocks = frame.fields["request"], frame.fields["blocks"]
             if any(echo[key] != exchange.request[key] for key in ("dataset", "timestep", "limit_ms", "width")):
                 yield f"{describe(exchange)}: the manifest is of another request"
-            ranking = blocks["id"], blocks["score"]
+            ranking = blocks["id"], blocks.get("part"), blocks["score"]
             if rankings.setdefault(json.dumps({**echo, "limit_ms": 0}), ranking) != ranking:
                 yield f"{describe(exchange)}: another frame of this view has other scores"
 
@@ -161,10 +161,21 @@ def check_pictures(record: Record, *truth: object, pixels: int) -> Iterator[str]
     return itertools.chain.from_iterable(in_parallel(verify, range(len(frames))))
 
 
+def logged_names(manifest: Json, event: Json) -> set[str]:
+    """The blocks and parts that an event is about, as a holder logs them."""
+    ids, whole = manifest["blocks"]["id"], itertools.repeat(-1)
+    named = set(zip(event["blocks"], event.get("parts", whole), strict=False))
+    return {
+        f"{block}@{event['level']}" if part < 0 else f"{block}.{part}@{event['level']}"
+        for block, part in zip(ids, manifest["blocks"].get("part", whole), strict=False)
+        if (block, part) in named or (block, -1) in named
+    }
+
+
 def flaw_of(record: Record, exchange: Exchange, frame: Message, event: Json, logged: list[Task]) -> str:
     holder, request = record.cluster.node(event["holder"]), exchange.request
     sent_at = exchange.sent_at + (event["sent_ms"] or 0) / 1000 - ROUNDING_S
-    blocks = {f"{block}@{event['level']}" for block in event["blocks"]}
+    blocks = logged_names(frame.fields, event)
     asked_by = hears_from(record, holder, sent_at) + TRANSIT_S
     tasks = [
         task

@@ -97,7 +97,7 @@ def picture(cluster: Cluster, request: Json) -> Array:
     """
 
     def at_level_0() -> bytes | None:
-        png = frame(cluster, request | {"every_ray": True})
+        png = frame(cluster, request | {"every_ray": True, "every_bit": True})
         verify(cluster, png)
         manifest = manifest_of(png)
         levels = set(manifest["blocks"]["level"])

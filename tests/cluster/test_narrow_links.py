@@ -118,7 +118,8 @@ def levels_in_time(exchange: Exchange) -> set[int]:
 
 def is_whole_but_coarse(manifest: Json) -> bool:
     levels, request = set(manifest["blocks"]["level"]), manifest["request"]
-    return -1 not in levels and (levels != {0} or manifest["rays"] != [request["width"], request["height"]])
+    has_fewer_rays = manifest["rays"] != [request["width"], request["height"]]
+    return -1 not in levels and (levels != {0} or has_fewer_rays or "bits" in manifest)
 
 
 def test_a_slow_streams_first_frame_is_on_time_and_as_fine_as_its_link_allows(slow_user: User) -> None:

@@ -47,7 +47,7 @@ void add_gaps(std::span<const Verdict* const> drag, int limit_ms, std::vector<do
 }
 
 Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
-  std::vector<double> quality, first_picture, final_frame, ray_shares;
+  std::vector<double> quality, first_picture, final_frame, ray_shares, bits;
   std::array<double, kLevels + 1> blocks{};
   double refused = 0, excused = 0;
   for (size_t n = 0; n < plan.size(); ++n) {
@@ -57,6 +57,7 @@ Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdi
     if (!verdict.pictures_ms.empty()) first_picture.push_back(verdict.pictures_ms.front() - verdict.sent_ms);
     if (verdict.outcome == Outcome::final_frame) final_frame.push_back(verdict.pictures_ms.back() - verdict.sent_ms);
     if (verdict.ray_share) ray_shares.push_back(*verdict.ray_share);
+    if (verdict.ray_share) bits.push_back(verdict.bits);
     refused += verdict.outcome == Outcome::refused;
     excused += verdict.excused;
     std::ranges::transform(blocks, verdict.blocks, blocks.begin(), std::plus());
@@ -70,6 +71,7 @@ Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdi
           {"excused_share", excused / listed},
           {"level_share", level_share},
           {"ray_share", percentiles(ray_shares, {5, 50, 95})},
+          {"bits", percentiles(bits, {5, 50, 95})},
           {"first_picture_ms", percentiles(first_picture, {50, 95, 100})},
           {"final_frame_ms", percentiles(final_frame, {50, 95, 100})},
           {"quality_db", percentiles(quality, {5, 50})},
@@ -142,6 +144,7 @@ std::string figures_text(const Json& figures) {
       {"drag gap ms", listing(figures.at("drag_gap_ms"), 0)},
       {"blocks by level %", listing(figures.at("level_share"), 1, 100)},
       {"rays % of pixels", listing(figures.at("ray_share"), 1, 100)},
+      {"bits (23 is all)", listing(figures.at("bits"), 0)},
       {"blocks excused %", fmt::format("{:.2f}", 100 * number("excused_share"))},
       {"quality dB", listing(figures.at("quality_db"), 1)},
       {"under 30 dB %", fmt::format("{:.1f}", 100 * number("poor_share"))},
@@ -170,7 +173,7 @@ std::string request_log(std::span<const PlannedRequest> plan, std::span<const Ve
                  {"pictures_ms", verdict.pictures_ms}};
     if (plan[n].settled)
       line.update({{"quality_db", verdict.quality_db}, {"blocks", verdict.blocks}, {"excused", verdict.excused}});
-    if (verdict.ray_share) line["ray_share"] = *verdict.ray_share;
+    if (verdict.ray_share) line.update({{"ray_share", *verdict.ray_share}, {"bits", verdict.bits}});
     text += dump(line) + '\n';
   }
   return text;

@@ -107,6 +107,7 @@ void grade(const CheckedFrame& frame, const PictureCheck& picture, Verdict& verd
   verdict.quality_db = picture.quality_db(frame.image, frame.manifest);
   verdict.excused = frame.excused;
   verdict.ray_share = frame.manifest.rays().area() / frame.manifest.request.view.pixels().area();
+  verdict.bits = frame.manifest.bits;
   for (const Level level : frame.manifest.levels) ++verdict.blocks[level == kMissing ? kLevels : level];
 }
 
@@ -119,7 +120,7 @@ void check_frames(const PlannedRequest& planned, const VoxelSource& voxels, cons
   const View& view = planned.request.view;
   const int64_t seq = of.frames.front().request.seq;
   const PictureCheck picture(voxels, view, choose_spots(view, spots_for(planned, options), seq), 1);
-  FrameContext context{planned.request, voxels.geometry().block_count(), options.holders, 0, options.checked_pixels};
+  FrameContext context{planned.request, options.holders, 0, options.checked_pixels};
   std::optional<Manifest> earlier;
   for (const ReceivedFrame& received : of.frames) {
     const std::string png = spool.get(received.message.bytes);

@@ -40,6 +40,7 @@ struct Verdict {
   std::array<size_t, kLevels + 1> blocks{};  // By level, and then those missing.
   size_t excused = 0;
   std::optional<double> ray_share;  // Its rays over its pixels.
+  int bits = kEveryBit;
 };
 
 // Returns a verdict for each request of the plan.

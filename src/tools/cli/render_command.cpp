@@ -131,10 +131,10 @@ void render(const RenderOptions& options) {
     fmt::print(stderr, "warning: timestep {} of {}{} now has other data than {} shows\n", saved.timestep, saved.dataset,
                colours.empty() ? "" : " or " + colours, options.input.string());
   }
-  if (report.request.full_detail && !report.is_full_detail()) {
-    const auto message =
-        fmt::format("no full detail within {} ms, so nothing was saved; the frame had {}; {}. {}",
-                    report.request.limit_ms, report.levels_text(), report.rays_text(), report.why_coarse());
+  if (report.request.full_detail && !report.is_full_detail) {
+    const auto message = fmt::format("no full detail within {} ms, so nothing was saved; the frame had {}; {}; {}. {}",
+                                     report.request.limit_ms, report.levels_text(), report.rays_text(),
+                                     report.bits_text(), report.why_coarse());
     fail(options, Fault(FaultKind::unavailable, "not_full_detail", message), kExitNotFullDetail);
   }
   write_output(options.output, png);
@@ -203,8 +203,10 @@ void add_request_options(CLI::App& command, Json& changes) {
   };
   flag("--cut-octant", "/cut/octant", "Cut away the octant that faces the camera");
   flag("--transparent", "/transparent", "Save RGBA, with no background");
-  flag("--full-detail", "/full_detail", "Draw every block at level 0 and with every ray, in up to 10 minutes, or fail");
+  flag("--full-detail", "/full_detail",
+       "Draw every block at level 0, with every ray and bit, in up to 10 minutes, or fail");
   flag("--every-ray", "/every_ray", "Cast a ray for each pixel, or be refused");
+  flag("--every-bit", "/every_bit", "Draw from unrounded voxels, or be refused");
   flag("--unchecked-margins", "/unchecked_margins", "Draw a timestep of 0.4.0 before its margins are compared");
 }
 

@@ -4,6 +4,7 @@
 #include "tools/cli/command.h"
 #include "tools/cli/truth_options.h"
 #include "tools/client/files.h"
+#include "tools/client/frame_report.h"
 #include "tools/verify/cluster_source.h"
 #include "tools/verify/frame_check.h"
 
@@ -70,7 +71,6 @@ void verify(const VerifyOptions& options, bool has_cluster) {
   } else {
     dataset.geometry = stated_geometry(options, request.timestep);
   }
-  context.block_count = dataset.geometry.block_count();
 
   std::vector<Spot> spots = choose_spots(request.view, options.pixels, options.seed);
   const size_t pixels = spots.size();
@@ -92,17 +92,20 @@ void verify(const VerifyOptions& options, bool has_cluster) {
   // It may have been replaced meanwhile. Even with files, the grid is the cluster's.
   if (access && frame && !found.empty()) require_same_data(*access, request);
   if (!frame) return give_verdict(Json::object(), "", found, options.json);
-  const size_t blocks = frame->manifest.ids.size();
+  const FrameReport report(frame->manifest);
   const auto [columns, rows] = frame->manifest.rays();
   const double quality_db = picture.quality_db(frame->image, frame->manifest);
-  give_verdict({{"pixels", pixels},
-                {"rays", {columns, rows}},
-                {"blocks", blocks},
-                {"excused", frame->excused},
-                {"quality_db", quality_db}},
-               fmt::format("{} pixels, {} blocks, {} excused, {} x {} rays, quality {:.1f} dB\n", pixels, blocks,
-                           frame->excused, columns, rows, quality_db),
-               found, options.json);
+  give_verdict(
+      {{"pixels", pixels},
+       {"rays", {columns, rows}},
+       {"bits", report.json().at("bits")},
+       {"blocks", report.visible},
+       {"parts", report.parts},
+       {"excused", frame->excused},
+       {"quality_db", quality_db}},
+      fmt::format("{} pixels, {} {}, {} excused, {} x {} rays, {}, quality {:.1f} dB\n", pixels, report.visible,
+                  report.noun(), frame->excused, columns, rows, report.bits_text(), quality_db),
+      found, options.json);
 }
 
 const Command kVerify(Topic::checking, [](CLI::App& program) {

@@ -105,6 +105,86 @@ TEST(Listing, HasEachBlockOnceByFallingScore) {
   EXPECT_THAT(check({.ids = {3, 1}, .scores = {1, 2}}), ElementsAre("order.scores_rise"));
 }
 
+TEST(Listing, HasABlockWholeOrInPartsButNeverBoth) {
+  const auto passes = [](const Geometry& geometry, std::vector<BlockId> ids, std::vector<Part> parts) {
+    const Manifest manifest{.ids = std::move(ids), .parts = std::move(parts)};
+    Violations found;
+    check_listing(manifest, geometry.block_count(), found);
+    check_parts(manifest, geometry, found);
+    return found.empty();
+  };
+  const Geometry geometry{{48, 17, 1}, 32};
+  EXPECT_TRUE(passes(geometry, {0, 1, 0}, {3, kWholeBlock, 0}));
+  EXPECT_TRUE(passes(geometry, {1}, {2}));
+  EXPECT_FALSE(passes(geometry, {0, 0}, {3, 3}));
+  EXPECT_FALSE(passes(geometry, {0, 0}, {3, kWholeBlock}));
+  EXPECT_FALSE(passes(geometry, {0, 0}, {kWholeBlock, 3}));
+  EXPECT_FALSE(passes(geometry, {1}, {1})) << "the volume ends at that part's face";
+  EXPECT_FALSE(passes(geometry, {0}, {4}));
+  EXPECT_FALSE(passes(kFog, {0}, {0})) << "its blocks are too small";
+}
+
+TEST(OrderRule, AnEventExcusesOnlyThePartsThatItNames) {
+  const auto judge = [](std::vector<Event> events, const std::vector<Part>& named) {
+    for (size_t n = 0; n < named.size(); ++n) events[n].parts = {named[n]};
+    const Manifest manifest{.ids = {7, 7, 7}, .parts = {4, 5, 6}, .levels = {1, 1, 0}, .events = events};
+    return kinds([&](Violations& found) {
+      check_events(manifest, {}, 1000, found);
+      check_order_rule(manifest, found);
+    });
+  };
+  EXPECT_THAT(judge({timeout(0)}, {}), IsEmpty());
+  EXPECT_THAT(judge({timeout(0)}, {kWholeBlock}), IsEmpty());
+  EXPECT_THAT(judge({timeout(0), timeout(0)}, {4, 5}), IsEmpty());
+  EXPECT_THAT(judge({timeout(0)}, {4}), ElementsAre("order.inversion"));
+  EXPECT_THAT(judge({timeout(0), timeout(0)}, {kWholeBlock, 3}), ElementsAre("order.event"));
+  EXPECT_THAT(judge({unsent("h1"), unsent("h2"), unsent("h3"), unsent("h3")}, {-1, -1, 4, 5}), IsEmpty());
+  EXPECT_THAT(judge({unsent("h1"), unsent("h2"), unsent("h3")}, {-1, -1, 4}), ElementsAre("order.inversion"));
+}
+
+TEST(Ranking, IncludesTheParts) {
+  const auto check = [](std::vector<Part> other) {
+    return kinds([&](Violations& found) {
+      check_same_ranking({.ids = {7}, .scores = {1}}, {.ids = {7}, .parts = other, .scores = {1}}, found);
+    });
+  };
+  EXPECT_THAT(check({kWholeBlock}), IsEmpty());
+  EXPECT_THAT(check({0}), ElementsAre("order.scores_vary"));
+}
+
+TEST(Bits, ResolveTheTransferFunction) {
+  const auto fewest = [](Scale scale, double first, double last) {
+    Manifest manifest{.request = {.view = {.transfer = {scale, 1, {{first}, {last}}}}}, .bits = kFewestBits};
+    while (!kinds([&](Violations& found) { check_bits(manifest, found); }).empty()) ++manifest.bits;
+    return manifest.bits;
+  };
+  EXPECT_EQ(fewest(Scale::linear, 0, 1), 3);
+  EXPECT_EQ(fewest(Scale::linear, -1e308, 1e308), 2);
+  EXPECT_EQ(fewest(Scale::linear, -1024, -1023), 13);
+  EXPECT_EQ(fewest(Scale::linear, 1024, 1025), 14);
+  EXPECT_EQ(fewest(Scale::linear, 0, 0), kEveryBit);
+  EXPECT_EQ(fewest(Scale::log, 1, 7.3), 3);
+  EXPECT_EQ(fewest(Scale::log, 1, 7.4), 2);
+}
+
+TEST(Bits, AreAllThereUnderSurfacesAndInAFinalFrameThatAsksForThem) {
+  const View view{.transfer = {Scale::linear, 1, {{0}, {1}}}};
+  const auto check = [](const FrameRequest& request, bool final) {
+    return kinds([&](Violations& found) { check_bits({.request = request, .final = final, .bits = 22}, found); });
+  };
+  EXPECT_THAT(check({.view = view}, true), IsEmpty());
+  for (const FrameRequest& request :
+       {FrameRequest{.view = view, .full_detail = true}, {.view = view, .every_bit = true}}) {
+    EXPECT_THAT(check(request, false), IsEmpty());
+    EXPECT_THAT(check(request, true), ElementsAre("manifest.bits"));
+    EXPECT_THAT(kinds([&](Violations& found) { check_echo({.request = {.view = view}}, request, found); }),
+                ElementsAre("manifest.echo"));
+  }
+  FrameRequest lit{.view = view};
+  lit.view.surfaces.emplace();
+  EXPECT_THAT(check(lit, false), ElementsAre("manifest.bits"));
+}
+
 TEST(Rays, AreEnoughAndHaveThePicturesShape) {
   const auto pass = [](Size pixels, Size rays) {
     const Manifest manifest{.request = {.view = {pixels.width, pixels.height}}, .fewer_rays = rays};
@@ -207,6 +287,30 @@ TEST_F(PictureChecks, AHoleNeedsAListingAndAnEventAndStillScoresNothing) {
   manifest_.ids.pop_back();
   manifest_.levels.pop_back();
   EXPECT_THAT(check(image), ElementsAre("picture.unlisted"));
+}
+
+// The fog is clear in its upper half in x.
+TEST(PartsInAPicture, MustBeListedIfTheyAddAndNeedAnEventOfTheirOwnIfTheyAreMissing) {
+  const Geometry geometry{{32, 32, 32}, 32};
+  const WholeVolume fog(geometry, [](const Index3& voxel) { return voxel[0] < 12 ? 1.0F : 2.0F; });
+  View view = face_on(geometry, 1, 1, {Scale::linear, 16, {{1, {1, 1, 1}, 1}, {2, {1, 1, 1}, 0}}});
+  view.width = view.height = 8;
+  const PictureCheck picture(fog, view, choose_spots(view, SIZE_MAX, 0), 1);
+  const auto check = [&](Manifest manifest) {
+    manifest.request.view = view;
+    Image image{view.width, view.height};
+    for (const auto [x, y] : choose_spots(view, SIZE_MAX, 0))
+      image.pixels.emplace_back().fill(std::lround(Reference(fog, view).pixel({manifest, 1}, x, y)[0]));
+    return kinds([&](Violations& found) { picture.check(image, manifest, SIZE_MAX, found); });
+  };
+  EXPECT_THAT(check({.ids = {0, 0, 0}, .parts = {0, 2, 4}, .levels = {0, 0, 0}}), ElementsAre("picture.unlisted"));
+  Manifest manifest{.ids = {0, 0, 0, 0}, .parts = {0, 2, 4, 6}, .levels = {0, 1, 2, 3}};
+  EXPECT_THAT(check(manifest), IsEmpty());
+  manifest.levels[3] = kMissing;
+  manifest.events = {{EventKind::timeout, "h1", kCoarsest, {0}, 10, 900, {4}}};
+  EXPECT_THAT(check(manifest), ElementsAre("picture.holes"));
+  manifest.events[0].parts = {6};
+  EXPECT_THAT(check(manifest), IsEmpty());
 }
 
 TEST(Enlarging, HasTheWeightsOfCatmullRom) {

@@ -21,8 +21,10 @@ std::optional<CheckedFrame> check_frame(std::string_view png, const FrameContext
   if (frame.image.alpha.empty() == context.request.view.transparent)
     found.push_back({"picture.alpha", "the picture must have alpha just if it was asked to be transparent"});
   check_echo(frame.manifest, context.request, found);
-  check_listing(frame.manifest, context.block_count, found);
+  check_listing(frame.manifest, picture.tree().leaf_count(), found);
   if (found.size() > found_before) return std::nullopt;
+  check_parts(frame.manifest, picture.tree(), found);
+  check_bits(frame.manifest, found);
   check_rays(frame.manifest, found);
   check_events(frame.manifest, context.holders, context.age_ms, found);
   frame.excused = check_order_rule(frame.manifest, found, context.holders);

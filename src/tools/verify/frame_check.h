@@ -12,7 +12,6 @@ namespace dlvr {
 // What is known of a frame besides its bytes.
 struct FrameContext {
   FrameRequest request;
-  BlockId block_count = 0;
   KnownHolders holders;
   double age_ms = std::numeric_limits<double>::infinity();
   size_t checked_pixels = SIZE_MAX;

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <mutex>
 #include <random>
-#include <unordered_set>
+#include <set>
 
 #include "common/base/parallel.h"
 
@@ -103,13 +103,14 @@ PictureCheck::PictureCheck(const VoxelSource& source, const View& view, std::vec
       spots_(std::move(spots)),
       threads_(threads),
       finest_(spots_.size()),
-      adds_(source.geometry().block_count()) {
+      adds_(source.tree().leaf_count()) {
+  const Detail whole = at_level(0);
   std::mutex mutex;
   for_each_spot(spots_.size(), threads_, [&](size_t n) {
     const auto [x, y] = spots_[n];
     Light light;
     std::vector<BlockId> adding;
-    for (const Crossing& crossing : reference_.crossings(x, y)) {
+    for (const Crossing& crossing : reference_.crossings(whole, x, y)) {
       const Light own = reference_.trace(crossing, 0, x, y);
       light.add_behind(own);
       if (1 - own.transmittance > kLeastAlpha) adding.push_back(crossing.block);
@@ -129,6 +130,7 @@ void PictureCheck::check(const Image& image, const Manifest& manifest, size_t co
     of_alpha.check_pixels({image.width, image.height, image.alpha}, manifest, count, found);
   }
   check_unlisted(manifest, found);
+  if (!manifest.parts.empty()) check_unlisted_parts(manifest, count, found);
   if (has_holes(manifest)) check_holes(manifest, count, found);
 }
 
@@ -140,26 +142,21 @@ double PictureCheck::quality_db(const Image& image, const Manifest& manifest) co
   });
   const double quality = psnr_db(pixels);
   if (!has_holes(manifest) || quality >= kBestQualityDb - kHolesSlackDb) return quality;
-  std::ranges::transform(draw(uniform_levels(reference_.geometry(), kCoarsest), spots_.size()), pixels.begin(),
-                         rounded);
+  std::ranges::transform(draw(at_level(kCoarsest), spots_.size()), pixels.begin(), rounded);
   return quality < psnr_db(pixels) - kHolesSlackDb ? 0 : quality;
 }
 
-std::vector<Level> PictureCheck::levels_of(const Manifest& manifest) const {
-  std::vector<Level> levels = uniform_levels(reference_.geometry(), kMissing);
-  for (size_t n = 0; n < manifest.ids.size(); ++n) levels[manifest.ids[n]] = manifest.levels[n];
-  return levels;
-}
+Detail PictureCheck::at_level(Level level) const { return std::vector<Level>(tree().leaf_count(), level); }
 
-std::vector<Rgb> PictureCheck::draw(std::span<const Level> levels, size_t count) const {
+std::vector<Rgb> PictureCheck::draw(const Detail& detail, size_t count) const {
   std::vector<Rgb> colours(count);
-  for_each_spot(count, threads_, [&](size_t n) { colours[n] = reference_.pixel(levels, spots_[n].x, spots_[n].y); });
+  for_each_spot(count, threads_, [&](size_t n) { colours[n] = reference_.pixel(detail, spots_[n].x, spots_[n].y); });
   return colours;
 }
 
 // `spots` are pixels of an image of that `size`. Neighbours share rays, and each is cast once.
 std::vector<Rgb> PictureCheck::draw_pixels(std::span<const Spot> spots, Size size, Size rays,
-                                           std::span<const Level> levels) const {
+                                           const Detail& detail) const {
   SpotSet needed(rays);
   for (const Spot spot : spots) {
     for (const WeightedRay& part : rays_of_pixel(spot, size, rays)) needed.add(part.ray);
@@ -167,7 +164,7 @@ std::vector<Rgb> PictureCheck::draw_pixels(std::span<const Spot> spots, Size siz
   std::vector<Rgb> cast(needed.spots().size()), pixels(spots.size());
   for_each_spot(cast.size(), threads_, [&](size_t n) {
     const auto [x, y] = place_of_ray(needed.spots()[n], reference_.view().pixels(), rays);
-    cast[n] = reference_.pixel(levels, x, y);
+    cast[n] = reference_.pixel(detail, x, y);
   });
   for_each_spot(pixels.size(), threads_, [&](size_t n) {
     pixels[n] = enlarged_pixel(spots[n], size, rays, [&](Spot ray) { return cast[needed.number_of(ray)]; });
@@ -175,26 +172,26 @@ std::vector<Rgb> PictureCheck::draw_pixels(std::span<const Spot> spots, Size siz
   return pixels;
 }
 
-std::vector<Rgb> PictureCheck::colours_around(Spot ray, Size rays, std::span<const Level> levels) const {
+std::vector<Rgb> PictureCheck::colours_around(Spot ray, Size rays, const Detail& detail) const {
   const auto [x, y] = place_of_ray(ray, reference_.view().pixels(), rays);
   std::vector<Rgb> colours;
   for (const double nudge : kNudges) {
     for (const double dy : {-nudge, 0.0, nudge}) {
-      for (const double dx : {-nudge, 0.0, nudge}) colours.push_back(reference_.pixel(levels, x + dx, y + dy));
+      for (const double dx : {-nudge, 0.0, nudge}) colours.push_back(reference_.pixel(detail, x + dx, y + dy));
     }
   }
   return colours;
 }
 
 // Each of a pixel's rays may be on either side of a jump, so a pixel of several may lie anywhere between the extremes.
-bool PictureCheck::is_near_a_jump(const Image& image, Spot spot, Size rays, std::span<const Level> levels) const {
+bool PictureCheck::is_near_a_jump(const Image& image, Spot spot, Size rays, const Detail& detail) const {
   const Pixel& pixel = image.at(spot.x, spot.y);
   const auto matches = [&](const Rgb& colour) { return is_right(image, spot, colour); };
   const std::vector<WeightedRay> parts = rays_of_pixel(spot, image.size(), rays);
-  if (parts.size() == 1) return std::ranges::any_of(colours_around(parts.front().ray, rays, levels), matches);
+  if (parts.size() == 1) return std::ranges::any_of(colours_around(parts.front().ray, rays, detail), matches);
   Rgb least{}, most{}, nearest{};
   for (const auto& [ray, weight] : parts) {
-    const std::vector<Rgb> colours = colours_around(ray, rays, levels);
+    const std::vector<Rgb> colours = colours_around(ray, rays, detail);
     for (int c = 0; c < 3; ++c) {
       const auto [dark, bright] = std::ranges::minmax(colours, {}, [c](const Rgb& colour) { return colour[c]; });
       least[c] += weight * (weight > 0 ? dark : bright)[c];
@@ -212,15 +209,15 @@ void PictureCheck::check_pixels(const Image& image, const Manifest& manifest, si
     checked.add({(2 * x + 1) * image.width / (2 * view.width), (2 * y + 1) * image.height / (2 * view.height)});
   }
   const std::vector<Spot>& spots = checked.spots();
-  const std::vector<Level> levels = levels_of(manifest);
-  const std::vector<Rgb> wanted = draw_pixels(spots, image.size(), manifest.rays(), levels);
+  const Detail detail(manifest, tree().leaf_count());
+  const std::vector<Rgb> wanted = draw_pixels(spots, image.size(), manifest.rays(), detail);
   std::vector<size_t> off;
   for (size_t n = 0; n < spots.size(); ++n) {
     if (!is_right(image, spots[n], wanted[n])) off.push_back(n);
   }
   for (const size_t n : off) {
     const auto [x, y] = spots[n];
-    if (is_near_a_jump(image, spots[n], manifest.rays(), levels)) continue;
+    if (is_near_a_jump(image, spots[n], manifest.rays(), detail)) continue;
     return found.push_back(
         {"picture.pixels",
          fmt::format("pixel ({}, {}) is {:d} and the reference {:.2f} ({} of {} pixels are off)", x, y,
@@ -238,14 +235,39 @@ void PictureCheck::check_unlisted(const Manifest& manifest, Violations& found) c
   }
 }
 
+// Those of blocks that have other parts listed.
+void PictureCheck::check_unlisted_parts(const Manifest& manifest, size_t count, Violations& found) const {
+  Detail listed = at_level(0);
+  for (size_t row = 0; row < manifest.ids.size(); ++row) listed.set(manifest.ids[row], manifest.part(row), 0);
+  std::mutex mutex;
+  std::set<std::pair<BlockId, int>> adding;
+  for_each_spot(count, threads_, [&](size_t n) {
+    const auto [x, y] = spots_[n];
+    for (const Crossing& crossing : reference_.crossings(listed, x, y)) {
+      if (listed.level(crossing.block, crossing.part) != kMissing) continue;
+      if (1 - reference_.trace(crossing, 0, x, y).transmittance <= kLeastAlpha) continue;
+      const std::scoped_lock lock(mutex);
+      adding.emplace(crossing.block, crossing.part);
+    }
+  });
+  if (adding.empty()) return;
+  found.push_back(
+      {"picture.unlisted", fmt::format("part {} of block {} adds to the picture and is not listed ({} such)",
+                                       adding.begin()->second, adding.begin()->first, adding.size())});
+}
+
 void PictureCheck::check_holes(const Manifest& manifest, size_t count, Violations& found) const {
-  std::unordered_set<BlockId> named;
-  for (const Event& event : manifest.events) named.insert(event.blocks.begin(), event.blocks.end());
-  std::vector<Level> filled = levels_of(manifest), holed = filled;
-  for (const BlockId block : manifest.ids) {
-    if (filled[block] != kMissing) continue;
-    filled[block] = kCoarsest;
-    if (named.contains(block)) holed[block] = kCoarsest;
+  std::set<std::pair<BlockId, Part>> named;
+  for (const Event& event : manifest.events) {
+    for (size_t n = 0; n < event.blocks.size(); ++n) named.emplace(event.blocks[n], event.part(n));
+  }
+  Detail filled(manifest, tree().leaf_count()), holed = filled;
+  for (size_t row = 0; row < manifest.ids.size(); ++row) {
+    if (manifest.levels[row] != kMissing) continue;
+    const BlockId block = manifest.ids[row];
+    const Part part = manifest.part(row);
+    filled.set(block, part, kCoarsest);
+    if (named.contains({block, part}) || named.contains({block, kWholeBlock})) holed.set(block, part, kCoarsest);
   }
   if (filled == holed) return;
   const std::vector<Rgb> with = draw(filled, count), without = draw(holed, count);

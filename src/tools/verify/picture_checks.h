@@ -24,22 +24,26 @@ class PictureCheck {
   PictureCheck(const VoxelSource& source, const View& view, std::vector<Spot> spots, unsigned threads,
                const VoxelSource* colours = nullptr);
 
-  // The first `count` spots equal the reference for the manifest's blocks, levels and rays, no unlisted block adds to
-  // any spot, and blocks that are missing with no event are hidden. In a smaller image, a spot is its nearest ray.
+  // The first `count` spots equal the reference for the manifest's blocks, parts, levels, rays and bits, nothing
+  // unlisted adds to them, and blocks that are missing with no event are hidden. In a smaller image, a spot is its
+  // nearest ray.
   void check(const Image& image, const Manifest& manifest, size_t count, Violations& found) const;
 
   // The PSNR against level 0 over the foreground, or 0 if holes make the frame worse than level 3 would be.
   // A smaller image is enlarged first.
   double quality_db(const Image& image, const Manifest& manifest) const;
 
+  const LeafTree& tree() const { return reference_.tree(); }
+
  private:
-  std::vector<Level> levels_of(const Manifest& manifest) const;
-  std::vector<Rgb> draw(std::span<const Level> levels, size_t count) const;
-  std::vector<Rgb> draw_pixels(std::span<const Spot> spots, Size size, Size rays, std::span<const Level> levels) const;
-  std::vector<Rgb> colours_around(Spot ray, Size rays, std::span<const Level> levels) const;
-  bool is_near_a_jump(const Image& image, Spot spot, Size rays, std::span<const Level> levels) const;
+  Detail at_level(Level level) const;
+  std::vector<Rgb> draw(const Detail& detail, size_t count) const;
+  std::vector<Rgb> draw_pixels(std::span<const Spot> spots, Size size, Size rays, const Detail& detail) const;
+  std::vector<Rgb> colours_around(Spot ray, Size rays, const Detail& detail) const;
+  bool is_near_a_jump(const Image& image, Spot spot, Size rays, const Detail& detail) const;
   void check_pixels(const Image& image, const Manifest& manifest, size_t count, Violations& found) const;
   void check_unlisted(const Manifest& manifest, Violations& found) const;
+  void check_unlisted_parts(const Manifest& manifest, size_t count, Violations& found) const;
   void check_holes(const Manifest& manifest, size_t count, Violations& found) const;
   double psnr_db(std::span<const Pixel> pixels) const;
 

@@ -57,6 +57,23 @@ struct Stretch {
   Meeting enter{0}, leave{HUGE_VAL};
 };
 
+// One, or those before and after the cut's box.
+std::vector<Stretch> kept_stretches(const Geometry& geometry, const View& view, const VoxelRay& ray) {
+  const Box bounds = drawn_box(geometry, view);
+  Stretch drawn{&geometry, ray};
+  for (const CutPlane& plane : view.cut.planes) drawn.keep_behind(plane);
+  drawn.keep_inside(bounds, bounds);
+  std::vector<Stretch> kept{drawn};
+  if (Stretch gap = drawn; view.cut.box) {
+    gap.keep_inside(*view.cut.box, bounds);
+    if (gap.counts()) {
+      kept[0].leave = gap.enter;
+      kept.emplace_back(drawn).enter = gap.leave;
+    }
+  }
+  return kept;
+}
+
 Vec3 to_lamp(const View& view) {
   const Vec3 towards = unit(view.surfaces.value().lighting.direction);
   const Vec3 back = unit(view.camera.position - view.camera.target), right = unit(cross(unit(view.camera.up), back));
@@ -65,27 +82,20 @@ Vec3 to_lamp(const View& view) {
 
 }  // namespace
 
-std::vector<Crossing> Reference::after_cut(const Ray& ray, const std::vector<Crossing>& whole) const {
-  const Box bounds = drawn_box(geometry_, view_);
-  Stretch drawn{&geometry_, ray.in_voxels};
-  for (const CutPlane& plane : view_.cut.planes) drawn.keep_behind(plane);
-  drawn.keep_inside(bounds, bounds);
-  std::vector<Stretch> kept{drawn};
-  if (Stretch gap = drawn; view_.cut.box) {
-    gap.keep_inside(*view_.cut.box, bounds);
-    if (gap.counts()) {
-      kept[0].leave = gap.enter;
-      kept.emplace_back(drawn).enter = gap.leave;
-    }
-  }
+std::vector<Crossing> Reference::after_cut(std::span<const Ray> rays, const std::vector<Crossing>& whole) const {
+  std::vector<std::vector<Stretch>> by_tier;
+  for (const Ray& ray : rays) by_tier.push_back(kept_stretches(ray.tier.geometry, view_, ray.in_voxels));
+  std::array<bool, 2> was_entered{};
   std::vector<Crossing> found;
-  for (Stretch& part : kept) {
-    for (const Crossing& block : whole) {
-      const double enter = std::max(part.enter.t, block.enter), leave = std::min(part.leave.t, block.leave);
+  for (const Crossing& block : whole) {
+    for (size_t n = 0; n < by_tier[block.tier].size(); ++n) {
+      const Stretch& kept = by_tier[block.tier][n];
+      const double enter = std::max(kept.enter.t, block.enter), leave = std::min(kept.leave.t, block.leave);
       // A face is drawn by the first block that has more than a sliver behind it.
-      const bool is_passed_over = view_.surfaces && leave - part.enter.t <= kShortestStretch;
-      if (enter < leave && part.counts() && !is_passed_over)
-        found.push_back({block.block, enter, leave, std::exchange(part.enter.normal, {})});
+      const bool is_passed_over = view_.surfaces && leave - kept.enter.t <= kShortestStretch;
+      if (!(enter < leave) || !kept.counts() || is_passed_over) continue;
+      found.push_back({block.block, block.part, block.tier, enter, leave});
+      if (!std::exchange(was_entered[n], true)) found.back().face = kept.enter.normal;
     }
   }
   return found;
@@ -99,8 +109,8 @@ void Reference::meet_face(const Ray& ray, const End& entry, const Vec3& normal, 
     if (surface.fill == (entry.value >= surface.value ? Solid::above : Solid::below))
       opacity = std::max(opacity, surface.opacity);
   }
-  const Rgb colour =
-      colour_at(rays_.sample_place(ray.in_voxels, entry.t), level, colour_of(surfaces.faces, entry.value));
+  const Rgb colour = colour_at(ray.tier, ray.tier.rays.sample_place(ray.in_voxels, entry.t), level,
+                               colour_of(surfaces.faces, entry.value));
   const double share = opacity * (1 - surfaces.lighting.diffuse / 3 * (1 - dot(normal, to_lamp(view_))));
   light.add_behind({{share * colour[0], share * colour[1], share * colour[2]}, 1 - opacity});
 }
@@ -117,21 +127,21 @@ void Reference::meet_surfaces(const Ray& ray, const End& front, const End& back,
       if (std::isfinite(value)) (value < surface.value ? below : above) = {t, value};
     }
     const double t = std::lerp(below.t, above.t, (surface.value - below.value) / (above.value - below.value));
-    const Vec3 hit = rays_.sample_place(ray.in_voxels, t);
+    const Vec3 hit = ray.tier.rays.sample_place(ray.in_voxels, t);
     const auto value_at = [&](const Vec3& point) {
-      const double value = sample_at(source_, point, level);
+      const double value = sample_at(source_, ray.tier, point, level);
       return std::isfinite(value) ? value : surface.value;
     };
     Vec3 gradient{};
     for (int axis = 0; axis < 3; ++axis) {
       Vec3 half{};
       half[axis] = (1 << level) * kGradientReach;
-      gradient[axis] = rise_between(value_at(hit - half), value_at(hit + half)) / geometry().spacing[axis];
+      gradient[axis] = rise_between(value_at(hit - half), value_at(hit + half)) / ray.tier.geometry.spacing[axis];
     }
     const Vec3 uphill = gradient == Vec3{} ? ray.direction : unit(gradient);
     const double cosine = dot(uphill, ray.direction);
     const Vec3 normal = ((std::abs(cosine) <= kEdgeOn ? rises : cosine > 0) ? -1 : 1) * uphill;
-    light.add_behind(lit(ray, normal, colour_at(hit, level, surface.colour), surface.opacity));
+    light.add_behind(lit(ray, normal, colour_at(ray.tier, hit, level, surface.colour), surface.opacity));
   }
 }
 

@@ -7,6 +7,7 @@
 #include "common/base/hash.h"
 #include "common/base/machine.h"
 #include "common/base/parallel.h"
+#include "common/volume/tree_box.h"
 
 namespace dlvr {
 namespace {
@@ -64,6 +65,7 @@ constexpr size_t kChunksKept = 8192;
 
 struct Chunk {
   uint64_t volume = 0;
+  int tier = 0;
   Voxels voxels;
 };
 
@@ -82,24 +84,24 @@ WholeVolume::WholeVolume(const Geometry& geometry, const std::function<float(con
     : WholeVolume(geometry, tabulate({{}, geometry.shape}, value_at)) {}
 
 LazyVolume::LazyVolume(const Geometry& geometry, std::unique_ptr<const VolumeSource> source)
-    : VoxelSource(geometry), source_(std::move(source)), serial_(++last_serial) {}
+    : VoxelSource(geometry, std::string(source->split())), source_(std::move(source)), serial_(++last_serial) {}
 
-float LazyVolume::voxel(Level level, const Index3& at) const {
+float LazyVolume::voxel_of_tier(int tier, Level level, const Index3& at) const {
   IndexBox box;
   Index3 corner;
-  uint64_t key = level;
+  uint64_t key = kLevels * tier + level;
   for (int axis = 0; axis < 3; ++axis) {
     const int bits = kChunkBits[level][axis];
     box.low[axis] = at[axis] << level >> bits << bits;
-    box.high[axis] = std::min(box.low[axis] + (1 << bits), geometry().shape[axis]);
+    box.high[axis] = box.low[axis] + (1 << bits);
     corner[axis] = box.low[axis] >> level;
-    key = key << 20 | box.low[axis];
+    key = key * 0x9E37'79B9'7F4B + box.low[axis];
   }
   thread_local std::vector<Chunk> kept(kChunksKept);
   Chunk& chunk = kept[scramble(key) % kChunksKept];
-  if (chunk.volume != serial_ || chunk.voxels.level != level || chunk.voxels.box.low != corner) {
-    Voxels finest = read_voxels(*source_, box);
-    chunk = {serial_, level == 0 ? std::move(finest) : reduce(finest, level)};
+  if (chunk.volume != serial_ || chunk.tier != tier || chunk.voxels.level != level || chunk.voxels.box.low != corner) {
+    Voxels finest = read_voxels(*source_, overlap(box, {{}, tree().geometry(tier).shape}), tier);
+    chunk = {serial_, tier, level == 0 ? std::move(finest) : reduce(finest, level)};
   }
   return chunk.voxels.at(at);
 }
@@ -108,7 +110,8 @@ std::unique_ptr<VoxelSource> voxels_for_rays(const Geometry& geometry, std::uniq
                                              double rays, double memory_bytes) {
   constexpr double kBytesPerVoxel = sizeof(float) * 8.0 / 7, kLazyReadsPerVoxelOfRay = 100;
   const auto voxels = static_cast<double>(IndexBox{{}, geometry.shape}.count());
-  if (voxels * kBytesPerVoxel > memory_bytes || rays * std::cbrt(voxels) * kLazyReadsPerVoxelOfRay < voxels) {
+  if (!source->split().empty() || voxels * kBytesPerVoxel > memory_bytes ||
+      rays * std::cbrt(voxels) * kLazyReadsPerVoxelOfRay < voxels) {
     return std::make_unique<LazyVolume>(geometry, std::move(source));
   }
   return std::make_unique<WholeVolume>(geometry, read_all(geometry, *source));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/volume/voxels.h"
+#include "tools/source/leaf_tree.h"
 #include "tools/source/source.h"
 
 namespace dlvr {
@@ -14,16 +15,21 @@ namespace dlvr {
 // One timestep, at every level. Safe to read from many threads.
 class VoxelSource {
  public:
-  explicit VoxelSource(const Geometry& geometry) : geometry_(geometry) {}
+  explicit VoxelSource(const Geometry& geometry, std::string split = "")
+      : geometry_(geometry), tree_(geometry, std::move(split)) {}
   virtual ~VoxelSource() = default;
 
   const Geometry& geometry() const { return geometry_; }
+  const LeafTree& tree() const { return tree_; }
 
   // `at` lies inside the level. The result is not finite where there is no data.
   virtual float voxel(Level level, const Index3& at) const = 0;
+  // The same in the field of any tier of the tree.
+  virtual float voxel_of_tier(int /*tier*/, Level level, const Index3& at) const { return voxel(level, at); }
 
  private:
   Geometry geometry_;
+  LeafTree tree_;
 };
 
 // A whole timestep in memory.
@@ -44,14 +50,15 @@ class LazyVolume : public VoxelSource {
  public:
   LazyVolume(const Geometry& geometry, std::unique_ptr<const VolumeSource> source);
 
-  float voxel(Level level, const Index3& at) const override;
+  float voxel(Level level, const Index3& at) const override { return voxel_of_tier(0, level, at); }
+  float voxel_of_tier(int tier, Level level, const Index3& at) const override;
 
  private:
   std::unique_ptr<const VolumeSource> source_;
   uint64_t serial_;  // Tells this volume's voxels from others' in a thread's cache.
 };
 
-// A whole volume if that fits in `memory_bytes` and so many rays repay it, or else a lazy one.
+// A whole volume if it is uniform, fits in `memory_bytes` and so many rays repay it, or else a lazy one.
 std::unique_ptr<VoxelSource> voxels_for_rays(const Geometry& geometry, std::unique_ptr<const VolumeSource> source,
                                              double rays, double memory_bytes);
 
