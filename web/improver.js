@@ -1,6 +1,6 @@
 import { MOST_LIMIT_MS, requestOf } from "./feed.js";
 import { pause } from "./gateways.js";
-import { MISSING } from "./levels.js";
+import { ALL_BITS, MISSING } from "./levels.js";
 import { readManifest } from "./png.js";
 
 // With a limit of over 5 s, a frame's passes wait behind all interactive work.
@@ -12,14 +12,16 @@ const BUSY = ["load", "gateway"];
 
 /**
  * Whether it is finer somewhere, and coarser nowhere. Two frames of one view list their blocks in the same order.
+ * Bits only break a tie, since a gateway gives them up for finer levels or more rays only where that lowers the error.
  * @param {Manifest} manifest @param {Manifest} shown
  */
 export function isSharper(manifest, shown) {
   const coarseness = (/** @type {number} */ level) => (level === MISSING ? 9 : level);
   const gains = manifest.blocks.level.map((level, n) => coarseness(shown.blocks.level[n]) - coarseness(level));
   gains.push(manifest.rays[0] * manifest.rays[1] - shown.rays[0] * shown.rays[1]);
+  const hasMoreBits = (manifest.bits ?? ALL_BITS) > (shown.bits ?? ALL_BITS);
   const isOfSameData = manifest.dataset_id === shown.dataset_id && manifest.colour_dataset_id === shown.colour_dataset_id;
-  return isOfSameData && gains.every((gain) => gain >= 0) && gains.some((gain) => gain > 0);
+  return isOfSameData && gains.every((gain) => gain >= 0) && (hasMoreBits || gains.some((gain) => gain > 0));
 }
 
 /** Asks for a view that is left alone again and again, with ever longer limits, until it has full detail. */

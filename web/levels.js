@@ -1,4 +1,7 @@
+import { WHOLE_BLOCK } from "./tree.js";
+
 export const MISSING = -1;
+export const ALL_BITS = 23;
 
 /** In the order of the legend. */
 export const LEVELS = [
@@ -27,13 +30,25 @@ export function countAt(manifest, level) {
   return manifest.blocks.level.reduce((count, drawn) => count + Number(drawn === level), 0);
 }
 
+/** @param {Manifest} manifest What its rows are. */
+export const nounOf = ({ blocks }) => (blocks.part ? "blocks and parts" : "blocks");
+
 /**
- * The blocks that are missing, or coarser than was tried, where a holder failed.
+ * The block's id for each row that is missing, or coarser than was tried, where a holder failed.
  * @param {Manifest} manifest
  */
 export function harmedByFailures({ blocks, events }) {
-  const failures = events.filter(({ kind }) => kind === "failure");
-  if (failures.length === 0) return [];
-  const levels = new Map(blocks.id.map((id, n) => [id, blocks.level[n] === MISSING ? Infinity : blocks.level[n]]));
-  return [...new Set(failures.flatMap((event) => event.blocks.filter((id) => (levels.get(id) ?? 0) > event.level)))];
+  const keyOf = (/** @type {number} */ id, part = WHOLE_BLOCK) => 9 * id + part;
+  /** @type {Map<number, number>} */
+  const finestTried = new Map();
+  const triedAt = (/** @type {number} */ key) => finestTried.get(key) ?? Infinity;
+  for (const event of events.filter(({ kind }) => kind === "failure")) {
+    for (const key of event.blocks.map((id, n) => keyOf(id, event.parts?.[n])))
+      finestTried.set(key, Math.min(triedAt(key), event.level));
+  }
+  if (finestTried.size === 0) return [];
+  return blocks.id.filter((id, n) => {
+    const tried = Math.min(triedAt(keyOf(id)), triedAt(keyOf(id, blocks.part?.[n])));
+    return (blocks.level[n] === MISSING ? Infinity : blocks.level[n]) > tried;
+  });
 }

@@ -1,20 +1,21 @@
 // What is drawn over a frame, always with that frame's own camera.
 
-import { freshPen, penOf } from "./dom.js";
+import { BoxMap, asPixel } from "./boxmap.js";
+import { freshPen } from "./dom.js";
 import { LEVELS, MISSING } from "./levels.js";
-import { clamp } from "./numbers.js";
-import { Projection, addScaled, boundsOf, pointAt } from "./space.js";
+import { Projection, addScaled, boundsOf } from "./space.js";
 
 const AXIS_COLOURS = ["#f07070", "#62c777", "#6aa2ff"];
-const LEVEL_MAP_HEIGHT = 360;
+
+/** @typedef {import("./tree.js").Tree} Tree */
 
 /**
  * @param {HTMLCanvasElement} surface
  * @param {Manifest} manifest
- * @param {Dataset} dataset
+ * @param {Tree} tree
  * @param {{box: boolean, levels: boolean}} show Missing blocks are always marked.
  */
-export function drawOverlay(surface, manifest, dataset, show) {
+export function drawOverlay(surface, manifest, tree, show) {
   const pen = freshPen(surface);
   const { width, height, camera, clip } = manifest.request;
   const projection = new Projection(camera);
@@ -24,84 +25,30 @@ export function drawOverlay(surface, manifest, dataset, show) {
   pen.translate(surface.clientWidth / 2, surface.clientHeight / 2);
   pen.scale(size, size);
   if (show.levels || manifest.blocks.level.includes(MISSING)) {
+    const map = new BoxMap(projection, width / height);
+    paintLevels(map, manifest, tree, show.levels);
     pen.globalAlpha = 0.4;
     pen.imageSmoothingEnabled = false;
-    pen.drawImage(levelMap(manifest, dataset, projection, show.levels), -width / height / 2, -0.5, width / height, 1);
+    pen.drawImage(map.canvas, -width / height / 2, -0.5, width / height, 1);
     pen.globalAlpha = 1;
   }
   pen.lineWidth = 1 / size;
-  if (show.box) drawBox(pen, projection, boundsOf(dataset), "#8892a655");
+  if (show.box) drawBox(pen, projection, boundsOf(tree.dataset), "#8892a655");
   if (show.box && clip) drawBox(pen, projection, clip, "#f5b45499");
 }
 
 /**
  * Each pixel gets the level of the most important block there, unless a missing one lies there too.
- * @param {Manifest} manifest @param {Dataset} dataset @param {Projection} projection @param {boolean} everyLevel
+ * @param {BoxMap} map @param {Manifest} manifest @param {Tree} tree @param {boolean} everyLevel
  */
-function levelMap(manifest, dataset, projection, everyLevel) {
-  const height = LEVEL_MAP_HEIGHT;
-  const width = Math.ceil((height * manifest.request.width) / manifest.request.height);
-  // Tens of thousands of rectangles are filled several times faster in an array than by a canvas.
-  const pixels = new Uint32Array(width * height);
+function paintLevels(map, { blocks: { id, part, level } }, tree, everyLevel) {
   const colours = new Map(LEVELS.map(({ level, colour }) => [level, asPixel(colour)]));
-  const rectangleOf = blockRectangles(dataset, projection);
-  const toPixel = (/** @type {number} */ at, /** @type {number} */ side) =>
-    clamp(Math.round(side / 2 + at * height), 0, side);
-  const { id, level } = manifest.blocks;
   for (const missing of everyLevel ? [false, true] : [true]) {
     for (let n = id.length - 1; n >= 0; n--) {
-      if ((level[n] === MISSING) !== missing) continue;
-      const { left, top, right, bottom } = rectangleOf(id[n]);
-      const [from, to, end, colour] = [
-        toPixel(left, width),
-        toPixel(right, width),
-        toPixel(bottom, height),
-        colours.get(level[n]) ?? 0,
-      ];
-      for (let y = toPixel(top, height); y < end; y++) pixels.fill(colour, y * width + from, y * width + to);
+      if ((level[n] === MISSING) === missing)
+        map.paint(tree.boundsOf(tree.leaf(id[n]), part?.[n]), colours.get(level[n]) ?? 0);
     }
   }
-  const map = Object.assign(document.createElement("canvas"), { width, height });
-  penOf(map).putImageData(new ImageData(new Uint8ClampedArray(pixels.buffer), width), 0, 0);
-  return map;
-}
-
-/** @param {string} colour As "#rrggbb". */
-function asPixel(colour) {
-  const bytes = Uint8Array.from([1, 3, 5].map((at) => parseInt(colour.slice(at, at + 2), 16)).concat(255));
-  return new Uint32Array(bytes.buffer)[0];
-}
-
-/**
- * Gives a function from a block to the rectangle around it. Blocks share corners, so each is projected just once.
- * @param {Dataset} dataset
- * @param {Projection} projection
- */
-function blockRectangles(dataset, projection) {
-  const [gx, gy, gz] = dataset.shape.map((side) => Math.ceil(side / dataset.block));
-  const [row, slab] = [gx + 1, (gx + 1) * (gy + 1)];
-  const corners = Array.from({ length: slab * (gz + 1) }, (_, n) => {
-    const at = [n % row, Math.floor((n % slab) / row), Math.floor(n / slab)];
-    const point = pointAt(
-      dataset,
-      at.map((index, axis) => Math.min(index * dataset.block, dataset.shape[axis])),
-    );
-    return projection.depthOf(point) > 0 ? projection.project(point) : undefined;
-  });
-  const steps = [0, 1, row, row + 1, slab, slab + 1, slab + row, slab + row + 1];
-  return (/** @type {number} */ id) => {
-    const lowest = (id % gx) + row * (Math.floor(id / gx) % gy) + slab * Math.floor(id / gx / gy);
-    let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
-    for (const step of steps) {
-      const corner = corners[lowest + step];
-      if (!corner) continue;
-      left = Math.min(left, corner.x);
-      top = Math.min(top, corner.y);
-      right = Math.max(right, corner.x);
-      bottom = Math.max(bottom, corner.y);
-    }
-    return { left, top, right, bottom };
-  };
 }
 
 /**

@@ -1,7 +1,8 @@
 import { button, byId, canvas, freshPen, input, make, penOf } from "./dom.js";
-import { CAUSES, LEVELS, MISSING, countAt, harmedByFailures } from "./levels.js";
+import { ALL_BITS, CAUSES, LEVELS, MISSING, countAt, harmedByFailures, nounOf } from "./levels.js";
 import { formatAmong, formatCount, formatSeconds, formatShare, withUnit } from "./numbers.js";
 import { drawOverlay } from "./overlay.js";
+import { Tree } from "./tree.js";
 import { inPanelsWords } from "./wording.js";
 
 const MOST_LIMIT_MS = 600000;
@@ -63,6 +64,7 @@ export class Stage {
     this.#label(frame.asked);
     this.#showLevels(frame.manifest);
     byId("rays").textContent = hasEveryRay(frame.manifest) ? "every ray" : `${frame.manifest.rays.join(" × ")} rays`;
+    byId("bits").textContent = frame.manifest.bits ? `rounded to ${frame.manifest.bits} of ${ALL_BITS} bits` : "every bit";
     this.#showWhyCoarse(current ? frame.manifest : undefined);
     this.#showAge();
     this.#drawOverlay();
@@ -87,7 +89,7 @@ export class Stage {
     this.#label(view, `, ${place}`);
     this.element.classList.remove("holed");
     for (const id of ["missing", "coarse", "why"]) byId(id).hidden = true;
-    for (const id of ["age", "rays", "slow-link", "level-bar"]) byId(id).replaceChildren();
+    for (const id of ["age", "rays", "bits", "slow-link", "level-bar"]) byId(id).replaceChildren();
     const side = 2 ** level;
     byId("levels").textContent = level ? `Means of ${side}³ voxels: zoom in for more detail` : "Full resolution";
   }
@@ -141,10 +143,11 @@ export class Stage {
     );
     const swatches = (/** @type {boolean} */ labelled) =>
       drawn.map(({ level, name, colour, count }) => {
-        // With fewer rays, "full" would be taken for full detail.
-        const label = level === 0 && !hasEveryRay(manifest) ? "1/1" : name;
+        // With fewer rays or bits, "full" would be taken for full detail.
+        const label = level === 0 && (!hasEveryRay(manifest) || manifest.bits) ? "1/1" : name;
         const swatch = make("span", "", labelled ? `${label} ${formatShare(count / visible)}` : "");
-        swatch.title = `${formatCount(count)} blocks ${level === MISSING ? name : `at level ${level}: ${name} resolution`}`;
+        const state = level === MISSING ? name : `at level ${level}: ${name} resolution`;
+        swatch.title = `${formatCount(count)} ${nounOf(manifest)} ${state}`;
         swatch.style.setProperty("--colour", colour);
         if (!labelled) swatch.style.flexGrow = String(count);
         return swatch;
@@ -170,16 +173,16 @@ export class Stage {
    * @param {Manifest} manifest
    */
   #showLosses(manifest) {
-    const visible = manifest.blocks.id.length;
+    const visible = `${formatCount(manifest.blocks.id.length)} visible ${nounOf(manifest)}`;
     const [missing, harmed] = [countAt(manifest, MISSING), harmedByFailures(manifest).length];
     byId("coarse").hidden = harmed === 0 || missing > 0;
     byId("coarse").textContent =
-      `Holders have failed, so ${formatCount(harmed)} of ${formatCount(visible)} visible blocks are coarser than ` +
+      `Holders have failed, so ${formatCount(harmed)} of ${visible} are coarser than ` +
       "they should be. Fine structure may be absent there.";
     this.element.classList.toggle("holed", missing > 0);
     byId("missing").hidden = missing === 0;
     byId("missing").textContent =
-      `Part of the data is missing: ${formatCount(missing)} of ${formatCount(visible)} visible blocks could not be ` +
+      `Part of the data is missing: ${formatCount(missing)} of ${visible} could not be ` +
       "drawn. Gaps in the area marked red are not physical.";
     return missing + harmed > 0 || manifest.limited_by?.cause === "failed_holders";
   }
@@ -212,7 +215,7 @@ export class Stage {
 
   #drawOverlay() {
     const show = { box: input("show-box").checked, levels: input("show-levels").checked };
-    if (this.frame && this.#dataset) drawOverlay(canvas("overlay"), this.frame.manifest, this.#dataset, show);
+    if (this.frame && this.#dataset) drawOverlay(canvas("overlay"), this.frame.manifest, new Tree(this.#dataset), show);
     else freshPen(canvas("overlay"));
   }
 
@@ -223,6 +226,7 @@ export class Stage {
       !["final", "degraded", "preview"].includes(this.#verdict.state) && "outdated",
       this.#isDegraded && "degraded",
       this.frame.manifest.final ? !hasEveryRay(this.frame.manifest) && "reduced" : "preview",
+      this.frame.manifest.final && this.frame.manifest.bits && "rounded",
     ].filter(Boolean);
   }
 

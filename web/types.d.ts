@@ -43,6 +43,17 @@ interface Slice {
   zoom: number;
 }
 
+interface Box {
+  min: number[];
+  max: number[];
+}
+
+/** `at` counts the blocks of its tier. */
+interface TierBlock {
+  tier: number;
+  at: number[];
+}
+
 /** It counts the voxels of its level, and `max` is exclusive. */
 interface VoxelBox {
   level: number;
@@ -99,8 +110,10 @@ interface Manifest {
   final: boolean;
   /** Across and down. The PNG has a pixel for each. */
   rays: number[];
-  blocks: { id: number[]; level: number[] };
-  events: { kind: "timeout" | "failure"; holder: string; level: number; blocks: number[] }[];
+  /** Only if voxels were rounded. */
+  bits?: number;
+  blocks: { id: number[]; part?: number[]; level: number[] };
+  events: { kind: "timeout" | "failure"; holder: string; level: number; blocks: number[]; parts?: number[] }[];
   limited_by?: { cause: string };
 }
 

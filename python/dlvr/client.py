@@ -108,8 +108,8 @@ class Client(Reductions):
 
         `options` are a request's keys, such as timestep, limit_ms, width, camera and transfer. The gateway chooses
         what is left out. With full_detail=True the limit is ten minutes unless it is given, and anything less than
-        level 0 everywhere, with a ray for each pixel, raises NotFullDetail. every_ray=True insists on the rays alone.
-        Raises Refused or Late, and warns if blocks are missing.
+        level 0 everywhere, with a ray for each pixel and every bit, raises NotFullDetail. every_ray=True insists on the
+        rays alone, and every_bit=True on unrounded voxels. Raises Refused or Late, and warns if blocks are missing.
         The first frame spends up to a third of its limit on measuring the link.
         """
         complete = json.loads(to_json(complete_request(request, options)))

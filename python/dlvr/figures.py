@@ -39,7 +39,8 @@ def figure(
 
     `dataset` is Client.dataset()'s description, for the field, the time and their units. In perspective, the scale bar
     holds at the point that the camera looks at. The colour bar has the frame's scale, and a `linear_width` makes it
-    signed-log. The figure says so if blocks are missing or rays are fewer than pixels. Its savefig keeps the manifest.
+    signed-log. The figure says so if blocks are missing, rays are fewer than pixels or voxels are rounded. Its savefig
+    keeps the manifest.
     `colour_dataset` describes the field of a `colour_by`, for the colour bar. Without it, the bar has only its name.
     """
     _require_drawn_from(frame, dataset)
@@ -122,8 +123,10 @@ def _annotate(ax: Any, frame: Frame, dataset: Json, *, time: bool, scale_bar: bo
         labels.stamp_time(ax, dataset, frame.request["timestep"], on_dark=on_dark)
     if scale_bar:
         labels.add_scale_bar(ax, dataset, _width_in_view(frame.request) / frame.image.shape[1], on_dark=on_dark)
-    if frame.rays != frame.size:
-        labels.add_note(ax, frame.describe_rays(), on_dark=on_dark)
+    notes = [frame.describe_rays()] if frame.rays != frame.size else []
+    notes += [frame.describe_bits()] if frame.bits else []
+    if notes:
+        labels.add_note(ax, "\n".join(notes), on_dark=on_dark)
     if missing := len(frame.missing_blocks):
         warning = f"{missing} blocks are missing from this picture"
         ax.text(0.03, 0.03, warning, color="white", backgroundcolor="firebrick", transform=ax.transAxes)

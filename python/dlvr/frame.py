@@ -23,6 +23,7 @@ from .errors import DlvrError, FromMemoryWarning, MissingBlocksWarning, NotFullD
 Json = dict[str, Any]
 
 MISSING = -1
+_ALL_BITS = 23
 _SIGNATURE = b"\x89PNG\r\n\x1a\n"
 _CAUSES = {
     "limit": "The time limit was too short for more detail",
@@ -96,6 +97,11 @@ class Frame:
         return columns, rows
 
     @property
+    def bits(self) -> int | None:
+        """To how many of their 23 bits of mantissa the voxels were rounded. None if they were not."""
+        return self.manifest.get("bits")
+
+    @property
     def has_smaller_png(self) -> bool:
         """Whether `png` has only a pixel for each ray, as allow_smaller=True permits."""
         return bool(Image.open(io.BytesIO(self.png)).size != self.size)
@@ -117,17 +123,23 @@ class Frame:
 
     @cached_property
     def levels(self) -> dict[int, int]:
-        """How many visible blocks were drawn at each level. 0 is the finest, and -1 is missing."""
+        """How many visible blocks and parts were drawn at each level. 0 is the finest, and -1 is missing."""
         return dict(sorted(Counter(self.manifest["blocks"]["level"]).items()))
 
     @property
+    def parts(self) -> int:
+        """How many of those that `levels` counts are parts, which are eighths of large blocks."""
+        return sum(part >= 0 for part in self.manifest["blocks"].get("part", ()))
+
+    @property
     def missing_blocks(self) -> list[int]:
-        blocks = self.manifest["blocks"]
-        return [block for block, level in zip(blocks["id"], blocks["level"], strict=True) if level == MISSING]
+        """The ids of the blocks that are missing, wholly or in part."""
+        rows = zip(self.manifest["blocks"]["id"], self.manifest["blocks"]["level"], strict=True)
+        return list(dict.fromkeys(block for block, level in rows if level == MISSING))
 
     @property
     def is_full_detail(self) -> bool:
-        return set(self.levels) <= {0} and self.rays == self.size
+        return set(self.levels) <= {0} and self.rays == self.size and self.bits is None
 
     @property
     def why_coarse(self) -> str:
@@ -136,16 +148,20 @@ class Frame:
         return f"{cause}." if cause else ""
 
     def describe_levels(self) -> str:
-        parts = [f"{n} missing" if level == MISSING else f"{n} at level {level}" for level, n in self.levels.items()]
-        return f"{sum(self.levels.values())} visible blocks" + "".join(f", {part}" for part in parts)
+        counts = [f"{n} missing" if level == MISSING else f"{n} at level {level}" for level, n in self.levels.items()]
+        return ", ".join([f"{sum(self.levels.values())} visible blocks{' and parts' if self.parts else ''}", *counts])
 
     def describe_rays(self) -> str:
         if self.rays == self.size:
             return "a ray for each pixel"
         return "{} x {} rays for {} x {} pixels".format(*self.rays, *self.size)
 
+    def describe_bits(self) -> str:
+        return "every bit" if self.bits is None else f"voxels rounded to {self.bits} of {_ALL_BITS} bits"
+
     def describe_detail(self) -> str:
-        return f"{self.describe_levels()}; {self.describe_rays()}. {self.why_coarse}".rstrip(". ")
+        detail = f"{self.describe_levels()}; {self.describe_rays()}; {self.describe_bits()}"
+        return f"{detail}. {self.why_coarse}".rstrip(". ")
 
     def __repr__(self) -> str:
         request = self.request

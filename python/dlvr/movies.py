@@ -133,7 +133,7 @@ def keyframed(
         raise ValueError("give two or more keyframes, each under the number of its frame")
     look = _first_look(client, _movie_request(client, request, options), [keyframes[n] for n in sorted(keyframes)])
     looks: dict[int, Json] = {}
-    shared = {key: look.get(key) for key in ("width", "height", "limit_ms", "full_detail", "every_ray")}
+    shared = {key: look.get(key) for key in ("width", "height", "limit_ms", "full_detail", "every_ray", "every_bit")}
     if saved_manifest(keyframes[min(keyframes)]):  # Otherwise the options are where the movie starts.
         shared = options | shared
     for number in sorted(keyframes):

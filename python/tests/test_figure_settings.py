@@ -44,7 +44,7 @@ def frame():
         "timestep": 0,
         "background": [0] * 3,
     }
-    sizes = {"size": (512, 256), "rays": (512, 256)}
+    sizes = {"size": (512, 256), "rays": (512, 256), "bits": None}
     return SimpleNamespace(image=image, request=request, shorthand=request, manifest={}, missing_blocks=[], **sizes)
 
 

@@ -82,7 +82,12 @@ def test_a_picture_that_is_worse_anywhere_is_not_shown(browser: Browser, cluster
     verdicts = browser.driver.execute_async_script("""import("./improver.js").then(({isSharper}) => {
         const of = (level, side = 9, dataset_id = "a") => ({blocks: {level}, rays: [side, side], dataset_id});
         const others = [of([0, 1]), of([1, 2], 10), of([1, 2]), of([0, 3]), of([0, -1]), of([0, 0], 9, "b")];
-        setTimeout(arguments[0], 500, others.map((other) => isSharper(other, of([1, 2]))));
+        const rounded = (level, bits) => ({...of(level), bits});
+        const beside8 = [of([1, 2]), rounded([1, 2], 9), rounded([0, 2], 7), rounded([1, 2], 7), of([2, 2])];
+        setTimeout(arguments[0], 500, [
+            others.map((other) => isSharper(other, of([1, 2]))),
+            beside8.map((other) => isSharper(other, rounded([1, 2], 8))),
+        ]);
     })""")
-    assert verdicts == [True, True, False, False, False, False]
+    assert verdicts == [[True, True, False, False, False, False], [True, True, True, False, False]]
     assert browser.pixels == shown
