@@ -15,6 +15,7 @@ from .errors import (
 )
 from .figures import figure
 from .frame import Frame
+from .leaves import from_leaves
 from .movies import keyframed, orbit, save_movie, time_sweep
 from .projections import Projection
 from .provenance import load_manifests
@@ -24,6 +25,7 @@ from .readers.yt_grid import from_yt
 from .reduced import Histogram, Profile, Statistics
 from .slices import Slice
 from .stream import Stream
+from .tree import Tree
 from .volume import Volume
 from .voxels import Voxels
 
@@ -45,10 +47,12 @@ __all__ = [
     "Slice",
     "Statistics",
     "Stream",
+    "Tree",
     "Unreachable",
     "Volume",
     "Voxels",
     "figure",
+    "from_leaves",
     "from_spherical",
     "from_yt",
     "join_parts",

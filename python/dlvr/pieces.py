@@ -13,7 +13,9 @@ import numpy.typing as npt
 # Along z, y and x.
 Box = tuple[slice, ...]
 
-_MARGIN = 8
+MARGIN = 8
+BLOCKS = 16, 32, 64, 128, 256
+MOST_BLOCKS = 1 << 18  # Of a timestep.
 
 # In voxels along z, y and x, unless a block is larger. Long rows suit files on disk.
 _PIECE_SHAPE = (64, 64, 256)
@@ -34,7 +36,7 @@ def chunks_meeting(box: Sequence[slice], sides: Sequence[int]) -> Iterator[tuple
 
 
 def most_piece_bytes(block: int) -> int:
-    return 4 * math.prod(max(side, block) + 2 * _MARGIN for side in _PIECE_SHAPE)
+    return 4 * math.prod(max(side, block) + 2 * MARGIN for side in _PIECE_SHAPE)
 
 
 @dataclass(frozen=True, eq=False)
@@ -55,7 +57,7 @@ class Piece:
     def voxels(self) -> Box:
         """With the margin."""
         return tuple(
-            slice(max(cut.start * self.block - _MARGIN, 0), min(cut.stop * self.block + _MARGIN, size))
+            slice(max(cut.start * self.block - MARGIN, 0), min(cut.stop * self.block + MARGIN, size))
             for cut, size in zip(self.box, self.shape, strict=True)
         )
 

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from .errors import BadVolume
 from .field_match import FieldMatch, field_match_of, is_same_group
+from .pieces import BLOCKS, MOST_BLOCKS
 from .quantities import in_units, units_of
 from .units import converted, counted_like, factor, respelled
 from .volume import Sliceable, Volume
@@ -18,9 +19,7 @@ from .volume import Sliceable, Volume
 if TYPE_CHECKING:
     from .frame import Json
 
-_BLOCKS = 16, 32, 64, 128, 256
 _USUAL_MOST_BLOCKS = 32768
-_MOST_BLOCKS = 1 << 18
 _LONGEST_LABEL = 256
 _NUMBER = re.compile(r"(\d+(?:\.\d+)?)")
 _PART = re.compile(
@@ -268,7 +267,8 @@ def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
             key: first if first and factor(own, first) == 1 else own for key, (own, first) in spellings.items() if own
         }
         periodic = {"periodic": volume.source.periodic} if volume.source.periodic else {}
-        merged: Json = {"shape": list(volume.shape[::-1]), **units, **known, **periodic, **stated}
+        refined = {"refined": True} if volume.source.refinement else {}
+        merged: Json = {"shape": list(volume.shape[::-1]), **units, **known, **periodic, **refined, **stated}
         return {key: [abs(float(x)) for x in value] if key == "spacing" else value for key, value in merged.items()}
 
     for number, volume in enumerate(volumes):
@@ -301,15 +301,16 @@ def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: 
         return math.prod(math.ceil(n / edge) for n in first.shape)
 
     block = next((edge for edge in (32, 64, 128) if blocks_of(edge) <= _USUAL_MOST_BLOCKS), 256)
+    block = first.source.refinement.block if first.source.refinement else block
     dataset: Json = {"name": name, "block": block, "timesteps": first_timestep + len(volumes), "field": first.field}
     dataset |= facts
-    if dataset["block"] not in _BLOCKS:
-        raise BadVolume(f"block must be one of {_BLOCKS}")
+    if dataset["block"] not in BLOCKS:
+        raise BadVolume(f"block must be one of {BLOCKS}")
     dataset["block"] = int(dataset["block"])
-    if blocks_of(dataset["block"]) > _MOST_BLOCKS:  # The gateway would say so only when all of it had been read.
-        cure = "a larger block" if blocks_of(_BLOCKS[-1]) <= _MOST_BLOCKS else "a part of it, or a coarser level"
+    if blocks_of(dataset["block"]) > MOST_BLOCKS:  # The gateway would say so only when all of it had been read.
+        cure = "a larger block" if blocks_of(BLOCKS[-1]) <= MOST_BLOCKS else "a part of it, or a coarser level"
         voxels = " x ".join(map(str, dataset["shape"]))
-        raise BadVolume(f"{voxels} voxels are over the {_MOST_BLOCKS:,} blocks of a timestep. Choose {cure}.")
+        raise BadVolume(f"{voxels} voxels are over the {MOST_BLOCKS:,} blocks of a timestep. Choose {cure}.")
     if first_timestep + len(volumes) > dataset["timesteps"]:
         raise BadVolume(f"timesteps={dataset['timesteps']} is too few for these arrays")
     own = {} if "times" in stated else _own_times(volumes)
@@ -327,11 +328,14 @@ def as_stated(dataset: Json, stated: Json) -> Json:
 
 def require_chosen_grid_fits(volume: Volume, request: Json, dataset: Json) -> None:
     """The gateway would refuse it only when all of it had been read, and knows no cure."""
+    if bool(volume.source.refinement) != dataset.get("refined", False):
+        ours, theirs = ("refined", "uniform") if volume.source.refinement else ("uniform", "refined")
+        raise BadVolume(f"{volume.name} is {ours}, but the dataset is {theirs}. Load it as a dataset of its own.")
     if not (cure := volume.source.cure_of_other_grid):
         return
-    ours, theirs = ({key: it[key] for key in ("shape", "spacing", "length_units")} for it in (request, dataset))
-    if ours["shape"] != theirs["shape"] or not all(map(math.isclose, ours["spacing"], theirs["spacing"])):
-        raise BadVolume(f"{volume.name} has {ours}, but the dataset has {theirs}. {cure}")
+    own, known = ({key: it[key] for key in ("shape", "spacing", "length_units")} for it in (request, dataset))
+    if own["shape"] != known["shape"] or not all(map(math.isclose, own["spacing"], known["spacing"])):
+        raise BadVolume(f"{volume.name} has {own}, but the dataset has {known}. {cure}")
 
 
 def describe_appended(volumes: Sequence[Volume], first_timestep: int | None, stated: Json) -> Json:

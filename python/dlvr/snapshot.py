@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import math
 import zlib
+from collections.abc import Iterable, Iterator, Sequence, Set
 
 import numpy as np
 import numpy.typing as npt
 
 from .errors import BadVolume
-from .pieces import pieces_of
+from .leaves import LeafSnapshot, tiers_of
+from .pieces import most_piece_bytes, pieces_of
 from .readers.mosaic import forget_small_pieces, has_changed_piece
 from .volume import Volume
 
@@ -22,7 +24,8 @@ class Snapshot:
         self.volume, self.block = volume, block
         self._checksums: list[int] = []
         self._zeros = self._without_data = 0
-        pieces = pieces_of(volume.shape, block)
+        self._pieces = pieces = pieces_of(volume.shape, block)
+        self.blocks, self.most_call_bytes = range(pieces[0].ids.size), most_piece_bytes(block)
 
         def note(values: npt.NDArray[np.float32]) -> None:
             own = values[pieces[len(self._checksums)].without_margin]
@@ -41,6 +44,18 @@ class Snapshot:
         zeros, none = (100 if n == voxels else min(100 * n / voxels, 99.9) for n in (self._zeros, self._without_data))
         return f"{zeros:.3g}% of the voxels are zero, and {none:.3g}% have no data"
 
+    def groups(self) -> Iterable[Sequence[int]]:
+        """Of blocks that are cheap to read together."""
+        return (piece.blocks for piece in self._pieces)
+
+    def bodies(self, blocks: Set[int]) -> Iterator[tuple[Sequence[int], memoryview]]:
+        """The calls that save these blocks: each one's ids and bytes."""
+        for number, piece in enumerate(self._pieces if blocks else []):
+            if parts := list(piece.parts(blocks)):
+                values = self.read(number, piece.voxels)
+                for part in parts:
+                    yield part.blocks, np.ascontiguousarray(values[part.within(piece)]).data.cast("B")
+
     def read(self, number: int, voxels: tuple[slice, ...]) -> npt.NDArray[np.float32]:
         """The piece with this number, which has these voxels."""
         values = self.volume.read(voxels)
@@ -55,3 +70,10 @@ class Snapshot:
 
     def _changed(self) -> BadVolume:
         return BadVolume(f"{self.volume.name} has changed since the upload began. Load a copy that stays as it is.")
+
+
+AnySnapshot = Snapshot | LeafSnapshot
+
+
+def snapshot_of(volume: Volume, block: int) -> AnySnapshot:
+    return LeafSnapshot(volume, tiers_of(volume, block)) if volume.source.refinement else Snapshot(volume, block)

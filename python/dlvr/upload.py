@@ -20,9 +20,9 @@ from tqdm.auto import tqdm
 from .errors import BadSetup, DlvrError, Refused, Unreachable
 from .frame import Json
 from .gateways import USUAL_TIMEOUT_S, Gateways, dataset_path
-from .pieces import most_piece_bytes, pieces_of
+from .leaves import LeafSnapshot
 from .quantities import units_of
-from .snapshot import Snapshot
+from .snapshot import AnySnapshot
 from .volume import Volume
 
 Progress = Callable[[int, int], None]
@@ -102,7 +102,7 @@ def compare_repeated(
     gateways: Gateways,
     dataset: Json,
     request: Json,
-    snapshots: Sequence[Snapshot],
+    snapshots: Sequence[AnySnapshot],
     progress: bool | Progress,
     compare_all: bool,
 ) -> dict[int, Any]:
@@ -137,7 +137,11 @@ def _in_turns(unsaved: Set[int], is_untouched: bool) -> list[Set[int]]:
     return [first - last, unsaved - first - last, last]
 
 
-def _understood(dataset: Json, volume: Volume, timesteps: Sequence[int]) -> str:
+def _is_share(snapshot: AnySnapshot) -> bool:
+    return isinstance(snapshot, LeafSnapshot) and len(snapshot.blocks) < len(snapshot.tree)
+
+
+def understood(dataset: Json, volume: Volume, timesteps: Sequence[int]) -> str:
     """As `dlvr ingest` says it."""
 
     def lengths(key: str, default: int) -> str:
@@ -199,56 +203,60 @@ class Upload:
         self._gateways, self._dataset, self._progress = gateways, dataset, progress
         self._path = dataset_path(dataset["name"])
         self._query = f"?dataset_id={dataset['id']}"  # So that nothing lands in a later dataset of the same name.
-        self._pieces = pieces_of(dataset["shape"][::-1], dataset["block"])
         self._rota = _Rota(gateways)
         self._calls_at_once = _FIRST_CALLS
         self._last_saved = -math.inf
 
-    def compare(self, snapshots: Mapping[int, Snapshot], compare_all: bool) -> dict[int, Any]:
+    def compare(self, snapshots: Mapping[int, AnySnapshot], compare_all: bool) -> dict[int, Any]:
         """Gives each timestep's saved blocks, and raises Refused if any has other values."""
-        with self._counter(self._pieces[0].ids.size * len(snapshots)) as count:
+        with self._counter(snapshots) as count:
             return {number: self._compare(number, snapshots[number], compare_all, count) for number in snapshots}
 
-    def run(self, snapshots: Mapping[int, Snapshot], compare_all: bool, compared: Mapping[int, Any] = {}) -> Json:
+    def run(self, snapshots: Mapping[int, AnySnapshot], compare_all: bool, compared: Mapping[int, Any] = {}) -> Json:
         """Gives the dataset's description, once every block is saved in it. `compared` is what compare() gave."""
         if self._progress is True:
-            print(_understood(self._dataset, next(iter(snapshots.values())).volume, list(snapshots)), file=sys.stderr)
+            print(understood(self._dataset, next(iter(snapshots.values())).volume, list(snapshots)), file=sys.stderr)
             for number, snapshot in snapshots.items():
                 print(f"timestep {number}: {snapshot.shares}", file=sys.stderr)
-        blocks = range(self._pieces[0].ids.size)
-        with self._counter(len(blocks) * len(snapshots)) as count:
+        with self._counter(snapshots) as count:
             saved = dict(compared)
             if saved:
                 count(sum(map(len, saved.values())))
             for number in sorted(snapshots.keys() - saved.keys()):
                 saved[number] = self._compare(number, snapshots[number], compare_all, count)
             for number, snapshot in snapshots.items():
-                *turns, last = _in_turns(set(blocks).difference(saved[number].tolist()), not saved[number].size)
+                *turns, last = _in_turns(
+                    set(snapshot.blocks).difference(saved[number].tolist()), not saved[number].size
+                )
                 for turn in turns:
                     self._send(number, snapshot, turn, count)
                 snapshot.require_kept_parts_unchanged()
                 self._send(number, snapshot, last, count)
         dataset = call_patiently(self._gateways, "GET", self._path + self._query)
-        if unready := sorted(set(snapshots).difference(dataset["ready"])):
+        whole = {number for number, snapshot in snapshots.items() if not _is_share(snapshot)}
+        if unready := sorted(whole.difference(dataset["ready"])):
             raise DlvrError(f"every block was sent, but timestep {unready[0]} is not ready. The same call carries on.")
         return dataset
 
-    def _compare(self, timestep: int, snapshot: Snapshot, compare_all: bool, count: Callable[[int], None]) -> Any:
+    def _compare(self, timestep: int, snapshot: AnySnapshot, compare_all: bool, count: Callable[[int], None]) -> Any:
         """Gives the saved blocks. It sends them again, which a gateway refuses if they differ, and saves no other."""
-        known = call_patiently(self._gateways, "GET", f"{self._path}/timesteps/{timestep}{self._query}&check_copies")
-        compared = saved = set(known["saved"])
+        path = f"{self._path}/timesteps/{timestep}"
+        if isinstance(snapshot, LeafSnapshot):
+            call_patiently(self._gateways, "PUT", f"{path}/leaves{self._query}", {"split": snapshot.tree.split})
+        known = call_patiently(self._gateways, "GET", f"{path}{self._query}&check_copies")
+        compared = saved = {block for block in known["saved"] if block in snapshot.blocks}
         if not compare_all:
-            begun = [piece for piece in self._pieces if not saved.isdisjoint(piece.blocks)]
+            begun = [group for group in snapshot.groups() if not saved.isdisjoint(group)]
             sample = begun[:: math.ceil(len(begun) / _SAMPLED_PIECES) or 1]
             doubtful = {*known["lacking_copies"], *known.get("unchecked", ())}
-            compared = saved & doubtful.union(*(piece.blocks for piece in sample))
+            compared = saved & doubtful.union(*sample)
         self._send(timestep, snapshot, compared, count)
         count(len(saved) - len(compared))
-        return np.array(known["saved"], np.uint32)
+        return np.fromiter(saved, np.uint32)
 
     @contextlib.contextmanager
-    def _counter(self, total: int) -> Iterator[Callable[[int], None]]:
-        saved = 0
+    def _counter(self, snapshots: Mapping[int, AnySnapshot]) -> Iterator[Callable[[int], None]]:
+        saved, total = 0, sum(len(snapshot.blocks) for snapshot in snapshots.values())
 
         def count(blocks: int) -> None:
             nonlocal saved
@@ -260,8 +268,8 @@ class Upload:
         with tqdm(total=total, desc=self._dataset["name"], unit="block", disable=self._progress is not True) as bar:
             yield count
 
-    def _send(self, timestep: int, snapshot: Snapshot, blocks: Set[int], count: Callable[[int], None]) -> None:
-        most_calls = min(_MOST_CALLS, _MEMORY_BYTES // most_piece_bytes(self._dataset["block"]))
+    def _send(self, timestep: int, snapshot: AnySnapshot, blocks: Set[int], count: Callable[[int], None]) -> None:
+        most_calls = min(_MOST_CALLS, _MEMORY_BYTES // snapshot.most_call_bytes)
         calls: dict[Future[float], int] = {}  # With the number of blocks.
 
         def wait_until_fewer_than(limit: int) -> None:
@@ -272,15 +280,10 @@ class Upload:
                     count(calls.pop(call))
 
         with ThreadPoolExecutor(most_calls) as pool:
-            for number, piece in enumerate(self._pieces if blocks else []):
-                if not (parts := list(piece.parts(blocks))):
-                    continue
-                values = snapshot.read(number, piece.voxels)
-                for part in parts:
-                    wait_until_fewer_than(most_calls)
-                    ids, body = part.blocks, np.ascontiguousarray(values[part.within(piece)]).data.cast("B")
-                    path = f"{self._path}/timesteps/{timestep}/blocks/{ids[0]}/to/{ids[-1]}{self._query}"
-                    calls[pool.submit(self._put, f"{path}&crc32={zlib.crc32(body)}", body)] = len(ids)
+            for ids, body in snapshot.bodies(blocks):
+                wait_until_fewer_than(most_calls)
+                path = f"{self._path}/timesteps/{timestep}/blocks/{ids[0]}/to/{ids[-1]}{self._query}"
+                calls[pool.submit(self._put, f"{path}&crc32={zlib.crc32(body)}", body)] = len(ids)
             wait_until_fewer_than(1)
 
     def _put(self, path: str, body: memoryview) -> float:

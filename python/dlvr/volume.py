@@ -292,26 +292,39 @@ class Volume:
 
         Raises BadVolume if float32 would lose the field, and warns if it has no data at all.
         """
-        is_exact = np.can_cast(self.source.array.dtype, np.float32) and not self._encoding.is_scaled
         found = ValueRange()
         for box in pieces or boxes(self.shape, _PIECE_SHAPE):
-            stored = self._stored(box)
-            with self._named_in_refusals():
-                self._encoding.require_no_doubt(stored)
-            values = self._encoding.decode(stored)
-            if found.is_empty or not is_exact:
-                found.add(values)
+            values = self._decoded(self._stored(box), found)
             if pieces:
                 take(_as_float32(values))
-            elif is_exact and not found.is_empty and not (self._encoding.doubt or self.source.has_overlaps):
+            elif self._is_exact and not found.is_empty and not (self._encoding.doubt or self.source.has_overlaps):
                 break
+        self.require_kept_by_float32(found)
+
+    def converted(self, stored: Any, found: ValueRange) -> npt.NDArray[np.float32]:
+        """The voxels for some of its stored numbers, whose range is added to `found`."""
+        return _as_float32(self._decoded(stored, found))
+
+    def require_kept_by_float32(self, found: ValueRange) -> None:
         with self._named_in_refusals():
             if found.is_empty:
                 self._report_no_data()
-            elif not is_exact:
+            elif not self._is_exact:
                 found.require_size_fits_float32(self.total_scale)
                 if self.offset is None:
                     found.require_variation_fits_float32()
+
+    @property
+    def _is_exact(self) -> bool:
+        return np.can_cast(self.source.array.dtype, np.float32) and not self._encoding.is_scaled
+
+    def _decoded(self, stored: Any, found: ValueRange) -> npt.NDArray[Any]:
+        with self._named_in_refusals():
+            self._encoding.require_no_doubt(stored)
+        values = self._encoding.decode(stored)
+        if found.is_empty or not self._is_exact:
+            found.add(values)
+        return values
 
     @contextlib.contextmanager
     def _named_in_refusals(self) -> Iterator[None]:

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import dataclasses
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
 from ..encoding import Encoding
 from ..errors import BadVolume
 from ..grid import Axis
+from ..tree import Tree
 
 # Says what in a file's structure shows that some of array[key] was never written. "" if nothing does.
 GapFinder = Callable[[Any], str]
@@ -36,6 +37,13 @@ class LazyArray:
 
     def __getitem__(self, key: Any, /) -> Any:
         return self.read(key)
+
+
+@dataclass
+class Refinement:
+    block: int  # The edge that suits it.
+    # Gives its tree for the dataset's edge, if it has a choice, and the stored numbers of each leaf.
+    read: Callable[[int], tuple[Tree, Iterable[Any]]]
 
 
 def as_slices(key: Any) -> list[slice]:
@@ -86,6 +94,7 @@ class Described:
     holds_means: bool = False  # Of stored numbers, from which the fill values had to be left out beforehand.
     periodic: str = ""  # The axes along which it repeats, such as "xz".
     cure_of_other_grid: str = ""  # If its reader chose its grid, how to have it choose that of the other timesteps.
+    refinement: Refinement | None = None  # Then the array gives only the shape of tier 0.
 
     def __post_init__(self) -> None:
         self.axes = self.axes or [Axis() for _ in self.array.shape]

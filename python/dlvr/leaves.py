@@ -1,0 +1,89 @@
+"""A refined timestep as a volume to upload."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from typing import Any
+
+import numpy as np
+
+from .encoding import ValueRange
+from .errors import BadVolume
+from .metadata.described import Described, LazyArray, Refinement
+from .pieces import MARGIN
+from .tiers import Tiers, block_shape
+from .tree import Tree
+from .volume import Volume, as_numpy
+
+_MOST_LEAVES_A_CALL = 512
+_USUAL_VOXELS_A_CALL = 1 << 21
+
+
+def refined_source(shape: Sequence[int], refinement: Refinement, **facts: Any) -> Described:
+    """`shape` is that of tier 0: x, y, z."""
+
+    def read(key: Any) -> Any:
+        raise BadVolume("it is refined, and so is no single array. Upload it, and read the dataset's voxels.")
+
+    return Described(LazyArray(tuple(shape)[::-1], np.dtype(np.float64), read), refinement=refinement, **facts)
+
+
+def from_leaves(tree: Tree, leaves: Sequence[Any] | Callable[[int], Any], **options: Any) -> Volume:
+    """A refined timestep, to upload or append. Its `options` are those of Volume, such as spacing, units and time.
+
+    `leaves` has an array (nz, ny, nx) of each leaf's own voxels, by id, or is a function that gives it. The origin and
+    spacing are those of tier 0.
+    """
+    if not callable(leaves) and len(leaves) != len(tree):
+        raise BadVolume(f"there are {len(leaves)} arrays for the tree's {len(tree)} leaves")
+    read = leaves if callable(leaves) else leaves.__getitem__
+    refinement = Refinement(tree.block, lambda block: (tree, map(read, range(len(tree)))))
+    return Volume(refined_source(tree.shape, refinement), **options)
+
+
+def tiers_of(volume: Volume, block: int) -> Tiers:
+    """Reads a refined volume. Raises BadVolume if float32 would lose it."""
+    assert volume.source.refinement
+    if volume.flipped or volume.order != "zyx":
+        raise BadVolume("a refined volume cannot be turned. Its leaves are (nz, ny, nx), and its spacing is positive.")
+    tree, arrays = volume.source.refinement.read(block)
+    if tree.block != block:
+        raise BadVolume(f"the tree of {volume.name} has blocks of {tree.block}, but the dataset's are {block}")
+    tiers, found = Tiers(tree), ValueRange()
+    for leaf, given in enumerate(arrays):
+        stored, own = as_numpy(given), tiers.own(leaf)
+        if stored.shape != own.shape or stored.dtype.kind not in "fiub":
+            raise BadVolume(f"leaf {leaf} needs {own.shape} real numbers, and has {stored.shape} of {stored.dtype}")
+        own[...] = volume.converted(stored, found)
+    volume.require_kept_by_float32(found)
+    tiers.average()
+    return tiers
+
+
+class LeafSnapshot:
+    """What an upload needs of a refined timestep, as Snapshot has it of a uniform one. `blocks` are the writer's."""
+
+    def __init__(self, volume: Volume, tiers: Tiers, blocks: range | None = None) -> None:
+        self.volume, self._tiers, self.tree, self.block = volume, tiers, tiers.tree, tiers.tree.block
+        self.blocks = range(len(self.tree)) if blocks is None else blocks
+        voxels = math.prod(side + 2 * MARGIN * (side > 1) for side in block_shape(self.tree))
+        self._most_leaves = min(max(_USUAL_VOXELS_A_CALL // voxels, 1), _MOST_LEAVES_A_CALL)
+        self.most_call_bytes = 4 * voxels * self._most_leaves
+
+    @property
+    def shares(self) -> str:
+        return f"{len(self.tree):,} leaves, down to tier {self.tree.finest_tier}"
+
+    def groups(self) -> Iterable[Sequence[int]]:
+        return (self.blocks[at : at + self._most_leaves] for at in range(0, len(self.blocks), self._most_leaves))
+
+    def bodies(self, blocks: Set[int]) -> Iterator[tuple[Sequence[int], memoryview]]:
+        ids = np.array(sorted(blocks), np.int64)
+        for run in np.split(ids, np.flatnonzero(np.diff(ids) > 1) + 1):
+            for at in range(0, len(run), self._most_leaves):
+                some = range(run[at], run[at] + min(self._most_leaves, len(run) - at))
+                yield some, self._tiers.uploads(some).data.cast("B")
+
+    def require_kept_parts_unchanged(self) -> None:
+        """It has read everything once, and kept it."""
