@@ -11,15 +11,20 @@ import warnings
 from pathlib import Path
 from typing import Any
 
-from . import Client, DlvrError, Frame, Refused, keyframed, save_movie
+from .client import Client
+from .errors import DlvrError, Refused
+from .frame import Frame
 from .grid import ORDERS
+from .movies import keyframed, save_movie
 from .readers.assembled import open_files
 from .readers.edges import EDGES
+from .readers.outputs import are_meshes, is_pattern
 
 _EXAMPLES = """examples:
   python3 -m dlvr ingest --dir cluster --dataset cube cube.fits
   python3 -m dlvr ingest --dir cluster --dataset run7 --array rho out.*.vtk
   python3 -m dlvr ingest --dir cluster --dataset run7 --array rho --append --time 0.25 out.0042.vtk
+  python3 -m dlvr ingest --dir cluster --dataset sn --array density --array temperature --follow plt*
   python3 -m dlvr ingest --url https://gateway:7443 --token-file token --dataset big --array gas/rho big.zarr
 A negative --spacing turns an axis round.
 An upload that was interrupted carries on when the same command is run again."""
@@ -45,9 +50,11 @@ _MOVIE_EXAMPLE = """example:
   python3 -m dlvr movie --dir cluster --frames 96 -o tour.mp4 far.png near.png inside.png"""
 
 _READING_KEYS = (
-    *("array", "first_axis_is_time", "axes", "scale", "offset", "origin", "spacing", "sparse", "ignore_checksum"),
+    *("first_axis_is_time", "axes", "scale", "offset", "origin", "spacing", "sparse", "ignore_checksum"),
     *("join", "part_count", "ranks", "offsets", "ghost_cells", "spherical", "side", "low", "high", "edges"),
+    "max_tier",
 )
+_MESH_KEYS = "follow", "part", "extensive", "allow_gaps"
 
 
 def numbers(text: str) -> list[float]:
@@ -60,6 +67,11 @@ def names(text: str) -> list[str]:
 
 def counts(text: str) -> list[int]:
     return [int(word) for word in text.split(",")]
+
+
+def share(text: str) -> tuple[int, int]:
+    index, count = map(int, text.split("/"))
+    return index, count
 
 
 def direction(text: str) -> str | list[float]:
@@ -143,9 +155,9 @@ def _add_slice(commands: Any) -> None:
 
 
 def _add_ingest(commands: Any) -> None:
-    add = _add_command(commands, "ingest", "load Zarr, FITS, NetCDF, NRRD, VTK, HDF5, BOV or .npy files", _EXAMPLES)
+    add = _add_command(commands, "ingest", "load Zarr, FITS, NetCDF, NRRD, VTK, HDF5, BOV, .npy or meshes", _EXAMPLES)
     add("files", nargs="+", type=Path, metavar="FILE", help="one file a timestep, in order")
-    add("--array", help="which of the file's arrays to load")
+    add("--array", action="append", help="which of the file's arrays to load; of a mesh, several give NAME_ARRAY")
     add("--first-axis-is-time", action="store_true", help="the array is (t, z, y, x)")
     add("--axes", choices=ORDERS, help="the array's axes in order (default: as they are named, or zyx)")
     add("--fill", type=float, action="append", default=[], help="a stored value that means no data")
@@ -164,12 +176,22 @@ def _add_ingest(commands: Any) -> None:
     add("--min", dest="low", type=numbers, metavar="X,Y,Z", help="spherical: the box's low corner (the sphere's)")
     add("--max", dest="high", type=numbers, metavar="X,Y,Z", help="spherical: its high corner")
     add("--edges", choices=EDGES, help="spherical: voxels at the grid's edge keep a density's mass, or the values")
+    add("--refined", action="store_true", help="read the files with yt, or keep all cells of a --spherical grid")
+    add("--max-tier", type=int, help="refined: halve the voxels at most so often, and average finer cells")
+    add("--follow", action="store_true", help="meshes: append further outputs as the simulation finishes them")
+    add("--stop-after", type=nonzero, metavar="SECONDS", help="stop following once nothing has come for so long")
+    add("--part", type=share, metavar="I/N", help="meshes: load only share I (from 0) of N, on one of N machines")
+    add("--threads", type=int, help="meshes: use only so many cores")
+    add("--extensive", action=argparse.BooleanOptionalAction, help="meshes: the field grows with a cell's volume")
+    add("--allow-gaps", action="store_true", help="meshes: the cells are not meant to fill the domain")
+    for of_the_program in "--memory-mb", "--wait":  # `dlvr ingest` hands its whole command line over.
+        add(of_the_program, help=argparse.SUPPRESS)
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")
     add("--origin", type=numbers, metavar="X,Y,Z", help="the volume's low corner (default: the file's, or 0,0,0)")
     add("--spacing", type=numbers, metavar="X,Y,Z", help="a voxel's size (default: the file's, or 1,1,1)")
     add("--periodic", choices=_SETS_OF_AXES, help="the axes along which the volume repeats, so that spheres wrap")
     add("--field", help="what the values measure, such as density")
-    add("--units", help="the values' units, such as g/cm^3")
+    add("--units", help="the values' units, such as g/cm^3; for several arrays, with commas between them")
     add("--length-units", help="those of the origin and the spacing, such as km")
     add("--time-units", help="those of the times, such as ms (default: the file's)")
     add("--times", "--time", type=numbers, metavar="T0,T1,...", help="every timestep's simulation time")
@@ -210,20 +232,40 @@ def _movie(args: argparse.Namespace) -> None:
         save_movie(frames, args.output, args.fps, labels=labels)
 
 
+def _given(args: argparse.Namespace, *keys: str) -> dict[str, Any]:
+    return {key: value for key in keys if (value := getattr(args, key)) is not None and value is not False}
+
+
+def _ingest_meshes(client: Client, args: argparse.Namespace) -> Any:
+    options = _given(args, *_DESCRIPTION_KEYS, *_READING_KEYS, *_MESH_KEYS, "first_timestep", "append", "threads")
+    options |= {"extensive": args.extensive, "fill": args.fill or None, "compare_all": args.compare_all}
+    if args.units and len(args.array or ()) > 1:
+        options["units"] = args.units.split(",")
+    datasets = client.ingest(args.dataset, args.files, args.array or "", **options)
+    return datasets[0] if len(datasets) == 1 else datasets
+
+
+def _ingest_arrays(client: Client, args: argparse.Namespace) -> Any:
+    array, *others = args.array or [None]
+    if strays := [*_given(args, *_MESH_KEYS), *["array more than once"] * bool(others)]:
+        raise ValueError(f"only the outputs of simulation codes take --{strays[0].replace('_', '-')}")
+    reading = {key: getattr(args, key) for key in _READING_KEYS} | _given(args, "refined")
+    return (client.append if args.append else client.upload)(
+        args.dataset,
+        *open_files(args.files, array, fill_values=args.fill, **reading),
+        compare_all=args.compare_all,
+        **_given(args, *_DESCRIPTION_KEYS, "first_timestep"),
+    )
+
+
 def _ingest(args: argparse.Namespace) -> None:
+    args.follow = args.stop_after or args.follow
+    is_awaited = args.follow and all(is_pattern(str(path)) for path in args.files)
+    is_mesh = not args.spherical and (args.refined or is_awaited or are_meshes(args.files))
     with _client(args) as client:
-        dataset = (client.append if args.append else client.upload)(
-            args.dataset,
-            *open_files(args.files, fill_values=args.fill, **{key: getattr(args, key) for key in _READING_KEYS}),
-            compare_all=args.compare_all,
-            **{
-                key: getattr(args, key)
-                for key in (*_DESCRIPTION_KEYS, "first_timestep")
-                if getattr(args, key) is not None
-            },
-        )
+        described = (_ingest_meshes if is_mesh else _ingest_arrays)(client, args)
     if args.json:
-        print(json.dumps(dataset))
+        print(json.dumps(described))
 
 
 def main() -> int:
@@ -236,6 +278,8 @@ def main() -> int:
         print(f"dlvr: {error}", file=sys.stderr)
         is_bad_input = error.status == 400 if isinstance(error, Refused) else isinstance(error, OSError | ValueError)
         return 2 if is_bad_input else 1
+    except KeyboardInterrupt:
+        return 130
     return 0
 
 

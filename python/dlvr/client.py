@@ -25,10 +25,10 @@ from .race import Race, backoff_for, complete_request, with_every_ray
 from .redrawing import check_if_recoloured
 from .reduction_call import ShareDone, call_to_make
 from .reductions import Reductions
+from .runs import ingest
 from .series import as_stated, as_volumes, describe, describe_appended, require_chosen_grid_fits
 from .slices import Slice, level_for_plane, read_slice
-from .snapshot import Snapshot
-from .stream import Stream
+from .snapshot import snapshot_of
 from .upload import (
     Progress,
     Upload,
@@ -44,6 +44,8 @@ from .voxels import READ_TIMEOUT_S, Triple, Voxels, all_ready, as_lengths, read_
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
+
+    from .stream import Stream
 
 # A frame costs too much to ask for twice, so it does not risk its time on a connection that may have been forgotten
 # while it lay idle, unless dialling would take over this share of its limit. Then it dials only once that seems dead.
@@ -132,6 +134,8 @@ class Client(Reductions):
 
     def stream(self) -> Stream:
         """For a sequence of views, each with previews. Close it, or use it in a `with`."""
+        from .stream import Stream  # `dlvr ingest` runs without its library.
+
         return Stream(self._gateways)
 
     def progressive(self, request: str | Json | Frame, /, **options: Any) -> Iterator[Frame]:
@@ -246,10 +250,10 @@ class Client(Reductions):
         is_numbered = description.get("timesteps", len(timesteps)) > len(timesteps) or first_timestep > 0
         volumes = as_volumes(timesteps, description, needs_times=not (is_numbered or description.get("beside")))
         dataset = describe(name, volumes, first_timestep, description)
-        snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
+        snapshots = [snapshot_of(volume, dataset["block"]) for volume in volumes]
         dataset = call_patiently(self._gateways, "PUT", dataset_path(name), as_stated(dataset, description))
         if dataset["block"] != snapshots[0].block:
-            snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
+            snapshots = [snapshot_of(volume, dataset["block"]) for volume in volumes]
         return Upload(self._gateways, dataset, progress).run(dict(enumerate(snapshots, first_timestep)), compare_all)
 
     def append(
@@ -278,15 +282,32 @@ class Client(Reductions):
         if known:
             require_chosen_grid_fits(volumes[0], request, known)
         dataset = known or describe(name, volumes, 0, description | ({} if first_timestep is None else {"times": []}))
-        snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
+        snapshots = [snapshot_of(volume, dataset["block"]) for volume in volumes]
         compared = compare_repeated(self._gateways, known, request, snapshots, progress, compare_all) if known else {}
         dataset = make_room(self._gateways, request, None if known else as_stated(dataset, description), name)
         if known and known["id"] != dataset["id"]:
             compared = {}
         if dataset["block"] != snapshots[0].block:  # It has another dataset's, or another loader's.
-            snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
+            snapshots = [snapshot_of(volume, dataset["block"]) for volume in volumes]
         numbered = dict(enumerate(snapshots, dataset["first_timestep"]))
         return Upload(self._gateways, dataset, progress).run(numbered, compare_all, compared)
+
+    def ingest(self, name: str, outputs: Any, arrays: Any, **options: Any) -> list[Json]:
+        """Loads the outputs of a simulation code that yt reads, as refined datasets. Returns their descriptions.
+
+        `outputs` is a pattern such as "plt*", a path, a dataset of yt's, or several of those. `arrays` is a field, such
+        as "density" or ("gas", "density"). A list of fields gives the datasets NAME_FIELD, beside each other.
+
+        The same call carries on after an interruption, and adds the outputs that have come since. With append=True the
+        outputs may all be later than the dataset's. follow=True waits for new ones for ever, and a number does so until
+        none has come for that many seconds. part=(I, N) loads one share of N, and `threads` limits the cores.
+
+        `max_tier` limits the depth, and averages finer cells. units (a list for several fields), length_units,
+        periodic, extensive, field_parameters, allow_gaps, edges, and for a curved grid low and high, are as for
+        from_yt. block, beside, field, times, time_units, progress and compare_all are as for upload, and scale and
+        offset as for Volume.
+        """
+        return ingest(self._gateways, name, outputs, arrays, **options)
 
     def derive(
         self,

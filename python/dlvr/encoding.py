@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -161,6 +161,13 @@ class ValueRange:
     low: float = math.inf
     high: float = -math.inf
     underflows: bool = False
+
+    @classmethod
+    def around(cls, ranges: Iterable[ValueRange]) -> ValueRange:
+        whole = cls()
+        for each in ranges:
+            whole = cls(min(whole.low, each.low), max(whole.high, each.high), whole.underflows or each.underflows)
+        return whole
 
     @property
     def is_empty(self) -> bool:

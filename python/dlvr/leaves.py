@@ -37,26 +37,28 @@ def from_leaves(tree: Tree, leaves: Sequence[Any] | Callable[[int], Any], **opti
     """
     if not callable(leaves) and len(leaves) != len(tree):
         raise BadVolume(f"there are {len(leaves)} arrays for the tree's {len(tree)} leaves")
-    read = leaves if callable(leaves) else leaves.__getitem__
-    refinement = Refinement(tree.block, lambda block: (tree, map(read, range(len(tree)))))
-    return Volume(refined_source(tree.shape, refinement), **options)
+
+    def read(volume: Volume, block: int) -> Tiers:
+        if block != tree.block:
+            raise BadVolume(f"the tree of {volume.name} has blocks of {tree.block}, but the dataset's are {block}")
+        tiers, found = Tiers(tree), ValueRange()
+        for leaf in range(len(tree)):
+            stored, own = as_numpy(leaves(leaf) if callable(leaves) else leaves[leaf]), tiers.own(leaf)
+            if stored.shape != own.shape or stored.dtype.kind not in "fiub":
+                raise BadVolume(f"leaf {leaf} needs {own.shape} real numbers, and has {stored.shape} of {stored.dtype}")
+            own[...] = volume.converted(stored, found)
+        volume.require_kept_by_float32(found)
+        return tiers
+
+    return Volume(refined_source(tree.shape, Refinement(tree.block, read)), **options)
 
 
 def tiers_of(volume: Volume, block: int) -> Tiers:
     """Reads a refined volume. Raises BadVolume if float32 would lose it."""
-    assert volume.source.refinement
+    assert volume.source.refinement and volume.source.refinement.read
     if volume.flipped or volume.order != "zyx":
         raise BadVolume("a refined volume cannot be turned. Its leaves are (nz, ny, nx), and its spacing is positive.")
-    tree, arrays = volume.source.refinement.read(block)
-    if tree.block != block:
-        raise BadVolume(f"the tree of {volume.name} has blocks of {tree.block}, but the dataset's are {block}")
-    tiers, found = Tiers(tree), ValueRange()
-    for leaf, given in enumerate(arrays):
-        stored, own = as_numpy(given), tiers.own(leaf)
-        if stored.shape != own.shape or stored.dtype.kind not in "fiub":
-            raise BadVolume(f"leaf {leaf} needs {own.shape} real numbers, and has {stored.shape} of {stored.dtype}")
-        own[...] = volume.converted(stored, found)
-    volume.require_kept_by_float32(found)
+    tiers = volume.source.refinement.read(volume, block)
     tiers.average()
     return tiers
 

@@ -4,7 +4,8 @@ The files are the arguments, and standard input is a socket. Each message is a l
 and is answered with the description. Each other asks for a box, whose float32 values follow the answer, or is "afresh",
 before a second reading. A timestep that is described as raw bytes is read by the program itself, on all its threads.
 
-Before the description may come a question for the times of the dataset that the files are appended to.
+Before the description may come a question for the times of the dataset that the files are appended to. In its
+place may come word that they are meshes. The program then hands its command line over to `python3 -m dlvr`.
 """
 
 from __future__ import annotations
@@ -23,6 +24,7 @@ from typing import Any
 from .errors import BadVolume
 from .readers.assembled import open_files
 from .readers.mosaic import forget_small_pieces
+from .readers.outputs import are_meshes
 from .series import as_volumes, describe
 from .volume import Volume
 
@@ -56,6 +58,8 @@ def main() -> None:
 
     try:
         stated = (request := next(requests))["stated"]
+        if "spherical" not in request["options"] and are_meshes(sys.argv[1:]):
+            return answer(are_meshes=True)
         volumes = as_volumes(_open(sys.argv[1:], request), stated, earlier_times, needs_times=request["needs_times"])
         dataset = describe("files", volumes, 0, stated | ({"times": []} if "times" in stated else {}))
         for volume in volumes:

@@ -15,7 +15,7 @@ import numpy as np
 import numpy.typing as npt
 
 from .pieces import MARGIN
-from .tree import OCTANTS, Indices, Tree
+from .tree import OCTANTS, Indices, Tree, row_keys
 
 _MOST_BYTES_IN_MEMORY = 256 << 20  # Of one array. A larger one is in a file, which the system can write out.
 _VOXELS_AT_ONCE = 1 << 17  # So that they stay in a core's cache.
@@ -67,7 +67,7 @@ class Tiers:
 
     def own(self, leaf: int) -> npt.NDArray[np.float32]:
         """A leaf's voxels, without those beyond the volume's faces."""
-        return self.values[leaf][tuple(slice(cut.stop - cut.start) for cut in self.tree.voxels(leaf))]
+        return np.asarray(self.values[leaf][tuple(slice(cut.stop - cut.start) for cut in self.tree.voxels(leaf))])
 
     def average(self, is_wanted: npt.NDArray[np.bool_] | None = None) -> None:
         """Gives each voxel of the branches the mean by volume of the finite leaf voxels in it.
@@ -110,7 +110,7 @@ class Tiers:
         lows = np.maximum(margins - firsts, 0)[:, ::-1]
         highs = np.minimum((tree.shape_at(tree.tiers[ids]) - firsts + margins)[:, ::-1], padded.shape[1:])
         if not lows.any() and np.all(highs == padded.shape[1:]):
-            return padded.ravel()
+            return np.ravel(padded)
         boxes = (tuple(map(slice, low, high)) for low, high in zip(lows.tolist(), highs.tolist(), strict=True))
         return np.concatenate([each[box] for each, box in zip(padded, boxes, strict=True)], axis=None)
 
@@ -131,7 +131,7 @@ class Tiers:
         nodes = tree.find(tiers, places)
         ups = tiers - tree.node_tiers[nodes]
         keys = np.column_stack([nodes, ups, places * (ups > 0)[:, None]])
-        _, firsts, rows = np.unique(keys.view(f"V{keys[0].nbytes}").ravel(), return_index=True, return_inverse=True)
+        _, firsts, rows = np.unique(row_keys(keys), return_index=True, return_inverse=True)
         pool = self.values[nodes[firsts]]
         for row in np.flatnonzero(ups[firsts]).tolist():
             repeated, up = pool[row], int(ups[firsts[row]])

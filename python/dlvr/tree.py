@@ -21,6 +21,11 @@ OCTANTS = np.array([(n & 1, n >> 1 & 1, n >> 2) for n in range(8)])
 _LONGEST_SIDE = 1 << 30
 
 
+def row_keys(rows: Indices) -> npt.NDArray[np.void]:
+    """One item for each row, to sort or look up. A deep tier's three indices do not fit into one number."""
+    return np.ascontiguousarray(rows).view(f"V{rows.shape[1] * rows.itemsize}").ravel()
+
+
 class TooLarge(BadVolume):
     """A tree is too deep, or has too many leaves."""
 
@@ -66,7 +71,7 @@ class Tree:
     def split(self) -> str:
         """Its digits."""
         order = np.lexsort((self.node_tiers, self.first_leaves))
-        return (ord("0") + (order >= len(self))).astype(np.uint8).tobytes().decode()
+        return np.where(order < len(self), b"0", b"1").tobytes().decode()
 
     @property
     def finest_tier(self) -> int:
@@ -96,7 +101,7 @@ class Tree:
             rows = np.flatnonzero((nodes >= len(self)) & (depths >= tier))
             x, y, z = (places[rows] >> (depths[rows, None] - tier) & 1).T
             nodes[rows] = self.children[nodes[rows] - len(self), x + 2 * y + 4 * z]
-        return nodes
+        return np.asarray(nodes)
 
     def _grid(self, tier: int) -> Indices:
         return -(-self.shape_at(tier) // self.block)
@@ -129,7 +134,8 @@ class Tree:
 
     def _grow(self, places: Indices, split: Splitter) -> None:
         """Lists the nodes tier by tier, and then numbers them."""
-        all_places, splits, insides, leaves = [], [], [], 0
+        splits: list[npt.NDArray[np.bool_]] = []
+        all_places, insides, leaves = [], [], 0
         while len(places):
             tier = len(splits)
             all_places.append(places)

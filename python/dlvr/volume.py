@@ -441,32 +441,39 @@ class Volume:
         ]
         self._bare_axes = {"origin": bare, "spacing": bare}
 
-    def _require_whole(self, key: Any) -> None:
+    @property
+    def moment_key(self) -> tuple[Any, ...]:
+        """Takes all of it from the array."""
+        shape = self.source.shape
+        key: list[int | slice] = [slice(0, n) if axis in self.kept_axes else 0 for axis, n in enumerate(shape)]
+        if self.at is not None:
+            time_axis = self.source.time_axis()
+            is_from_end = -shape[time_axis] <= self.at < 0
+            key[time_axis] = self.at + is_from_end * shape[time_axis]
+        return tuple(key)
+
+    def require_whole(self) -> None:
+        if self._is_known_whole:
+            return
         source = self.source
         if any(map(operator.lt, source.shape, source.whole_shape)):
             raise BadVolume(
                 f"it is incomplete: it has the shape {source.shape}, and is stated to be part of an array of "
                 f"{tuple(source.whole_shape)}. Give all the parts with --join, or to load just this much, --sparse."
             )
-        if gap := source.find_gap(key):
+        if gap := source.find_gap(self.moment_key):
             raise BadVolume(_INCOMPLETE.format(gap))
+        self._is_known_whole = True
 
     def _stored(self, box: Box) -> Any:
         array = self.source.array
         flips = [name in self._turned for name in "zyx"]
-        key: list[int | slice] = [0] * len(array.shape)
-        if self.at is not None:
-            time_axis = self.source.time_axis()
-            is_from_end = -array.shape[time_axis] <= self.at < 0
-            key[time_axis] = self.at + is_from_end * array.shape[time_axis]
-        whole = tuple(slice(0, n) if axis in self.kept_axes else key[axis] for axis, n in enumerate(array.shape))
+        key = list(self.moment_key)
         for axis, cut, size, is_flipped in zip(self.kept_axes, box, self.shape, flips, strict=True):
             start, stop, _ = cut.indices(size)
             key[axis] = slice(size - stop, size - start) if is_flipped else slice(start, stop)
         try:
-            if not self._is_known_whole:
-                self._require_whole(whole)
-            self._is_known_whole = True
+            self.require_whole()
             stored = as_numpy(array[tuple(key)])
         except Exception as error:  # Each library has errors of its own for a damaged file.
             raise BadVolume(f"{self.name} cannot be read: {error}") from error

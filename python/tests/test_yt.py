@@ -232,7 +232,7 @@ def test_a_list_of_particles_is_refused():
 @pytest.mark.parametrize(
     ("options", "words"),
     [
-        ({"geometry": "cylindrical"}, "cylindrical"),
+        ({"geometry": "geographic"}, "geographic"),
         ({"cell_widths": [np.array([0.1, 0.2, 0.7]), np.full(4, 0.25), np.full(5, 0.2)]}, "stretched"),
     ],
 )

@@ -4,14 +4,17 @@ from __future__ import annotations
 
 import dataclasses
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol
 
 from ..encoding import Encoding
 from ..errors import BadVolume
 from ..grid import Axis
-from ..tree import Tree
+
+if TYPE_CHECKING:
+    from ..tiers import Tiers
+    from ..volume import Volume
 
 # Says what in a file's structure shows that some of array[key] was never written. "" if nothing does.
 GapFinder = Callable[[Any], str]
@@ -42,8 +45,8 @@ class LazyArray:
 @dataclass
 class Refinement:
     block: int  # The edge that suits it.
-    # Gives its tree for the dataset's edge, if it has a choice, and the stored numbers of each leaf.
-    read: Callable[[int], tuple[Tree, Iterable[Any]]]
+    # Gives the volume's leaves, if possible with the dataset's edge. None if it only stands for them in a description.
+    read: Callable[[Volume, int], Tiers] | None = None
 
 
 def as_slices(key: Any) -> list[slice]:

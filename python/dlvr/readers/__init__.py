@@ -16,7 +16,17 @@ from typing import Any
 from ..errors import BadVolume
 from ..metadata import Described, Sliceable, classic_netcdf, described
 from ..volume import Volume, require_order
-from .arrays import OTHER_FORMATS, is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr, read_zipped_zarr
+from .arrays import (
+    OTHER_FORMATS,
+    is_hdf5,
+    is_hdf5_mesh,
+    is_zarr,
+    read_hdf5,
+    read_netcdf,
+    read_npy,
+    read_zarr,
+    read_zipped_zarr,
+)
 from .bov import read_bov
 from .fits_cubes import UNPACKERS, read_fits
 from .nrrd_grids import read_nrrd
@@ -39,7 +49,7 @@ _BY_FIRST_BYTES: dict[tuple[bytes, ...], _Reader] = {
 }
 
 
-def _reader_of(path: Path, wanted: str | None) -> _Reader:
+def _known_reader(path: Path, wanted: str | None) -> _Reader | None:
     if path.is_dir():
         return read_zarr
     with path.open("rb") as file:
@@ -52,12 +62,37 @@ def _reader_of(path: Path, wanted: str | None) -> _Reader:
         return read_xml_vtk
     if b"\0" not in start and (path.suffix.lower() == ".bov" or re.search(rb"(?i)DATA.FORMAT\s*:", start)):
         return read_bov
-    if is_hdf5(path):
-        return partial(read_hdf5, wanted=wanted)
+    return partial(read_hdf5, wanted=wanted) if is_hdf5(path) else None
+
+
+def _reader_of(path: Path, wanted: str | None) -> _Reader:
+    if reader := _known_reader(path, wanted):
+        return reader
     raise BadVolume(
         "it is not Zarr, FITS, NetCDF, NRRD, VTK, HDF5, .npy or a BOV header in UTF-8. For raw values, use "
         f"`dlvr ingest` with --shape NX,NY,NZ and --type. {OTHER_FORMATS}"
     )
+
+
+def is_mesh(path: Path) -> bool:
+    """Whether it is the output of a simulation code, which only yt reads. If it is damaged, opening it will say so."""
+    try:
+        reader = _known_reader(path, None)
+        if isinstance(reader, partial):
+            return is_hdf5_mesh(path)
+        if reader and (reader is not read_zarr or is_zarr(path)):
+            return False
+        if (path / "Header").is_file():  # AMReX's, even if yt is missing.
+            return True
+        import yt
+
+        yt.mylog.disabled = True
+        try:
+            return yt.load(path) is not None
+        finally:
+            yt.mylog.disabled = False
+    except Exception:  # Each library has errors of its own.
+        return False
 
 
 def _choose(arrays: Mapping[str, Sliceable | Described], wanted: str | None) -> Sliceable | Described:

@@ -18,9 +18,11 @@ from .raw_array import RawArray
 from .vtk_grids import read_hdf5_vtk
 
 OTHER_FORMATS = (
-    "If yt reads it, upload dlvr.from_yt(yt.load(FILE), FIELD) from Python. Any other library's array can be uploaded "
-    "there too."
+    "If yt reads it, install yt and give --refined, or upload dlvr.from_yt(yt.load(FILE), FIELD) from Python. Any "
+    "other library's array can be uploaded there too."
 )
+# What the files of Athena++, FLASH, Chombo, GAMER, Parthenon and the gridded data format have at their top.
+_MESH_MARKS = "LogicalLocations", "bounding box", "Chombo_global", "Info/KeyInfo", "gridded_data_format"
 
 _ZARR_METADATA = "zarr.json", ".zarray", ".zgroup"
 
@@ -40,6 +42,17 @@ def is_hdf5(path: Path) -> bool:
     import h5py
 
     return bool(h5py.is_hdf5(path))
+
+
+def is_hdf5_mesh(path: Path) -> bool:
+    import h5py
+
+    with h5py.File(path, "r") as file:
+        return any(mark in file for mark in _MESH_MARKS)
+
+
+def is_zarr(path: Path) -> bool:
+    return any((path / name).exists() for name in _ZARR_METADATA)
 
 
 def _broken_link(name: str) -> Described:
@@ -136,7 +149,7 @@ def _zarr_arrays(store: Any, within: PurePosixPath, has_version_3: bool) -> dict
 
 
 def read_zarr(path: Path) -> dict[str, Any]:
-    if not any((path / name).exists() for name in _ZARR_METADATA):
+    if not is_zarr(path):
         raise BadVolume(f"it is a folder, but not a Zarr store. Name the files in it. {OTHER_FORMATS}")
     # An array's coordinates are in the groups above it.
     root = path = path.resolve()

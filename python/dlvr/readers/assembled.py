@@ -68,7 +68,7 @@ def _resampled(source: Any, array: str | None, coordinates: Sequence[Any], optio
         raise BadVolume(
             "a resampled grid takes --min, --max and --side (low=, high=, side=), not an origin or a spacing"
         )
-    own = [options.pop(key, None) for key in ("axes", "side", "low", "high", "edges")]
+    own = [options.pop(key, None) for key in ("axes", "side", "low", "high", "edges", "refined", "max_tier")]
     require_order(own[0])
     if isinstance(source, str | os.PathLike):
         with opened(source, array, None) as found:
@@ -88,6 +88,8 @@ def from_spherical(source: Any, array: str | None = None, *, r: Any, theta: Any,
 
     Reading it raises BadVolume if the voxels at the grid's edge would put its integral or volume off by over 1%. With
     edges="dilute" those count the outside as 0, as suits a density, and with edges="fill" they keep the cells' mean.
+
+    With refined=True it is a refined volume, whose voxels are no larger than the cells there, down to `max_tier`.
     """
     found = _resampled(source, array, (r, theta, phi), options)
     return Volume(found, **options)
@@ -98,8 +100,8 @@ def open_files(paths: Sequence[Any], array: str | None = None, **options: Any) -
     options = {key: value for key, value in options.items() if value is not None}
     is_series, joins, names = (options.pop(key, None) for key in ("first_axis_is_time", "join", "spherical"))
     layout = {key: options.pop(key) for key in ("ranks", "offsets", "ghost_cells", "part_count") if key in options}
-    if not names and options.keys() & {"side", "low", "high", "edges"}:
-        raise BadVolume("--side, --min, --max and --edges are for --spherical")
+    if not names and options.keys() & {"side", "low", "high", "edges", "max_tier"}:
+        raise BadVolume("--side, --min, --max, --edges and --max-tier are for --spherical")
     if names and (joins or layout or len(names) != 3):
         raise BadVolume("--spherical names three arrays, as in r,theta,phi, of files that each hold a whole moment")
     if joins or layout:

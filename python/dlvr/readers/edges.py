@@ -13,8 +13,9 @@ from .pasting import Floats
 EDGES = "dilute", "fill"
 
 _MOST_ERROR = 0.01
+_ROUNDING = 1e-6  # Of a voxel.
 _OTHER_CURES = (
-    ' Or, for a density, give --edges dilute (edges="dilute"), which keeps the mass and lowers the values at the edge. '
+    'For a density, --edges dilute (edges="dilute") keeps the mass and lowers the values at the edge. '
     "For a field such as a temperature, --edges fill keeps the values and enlarges the volume."
 )
 
@@ -37,7 +38,7 @@ class Coverage:
     def values(self, edges: str | None) -> Floats:
         """The means of the cells. By default a voxel has data if they hold its centre or most of it."""
         has_data = self.shares > (0 if edges else np.where(self.holds_centre, 0, 0.5))
-        volumes = np.maximum(self.shares, np.greater(self.voids, 0))
+        volumes = np.maximum(self.shares, np.greater(self.voids, _ROUNDING)) if edges == "dilute" else self.shares
         return np.asarray(np.divide(self.sums, volumes, out=np.full_like(self.sums, np.nan), where=has_data))
 
 
@@ -51,14 +52,16 @@ def balance_of(coverage: Coverage, values: Floats, voxel_volume: float = 1) -> F
     return voxel_volume * np.array(terms, float)
 
 
-def require_balanced(balance: Floats, edges: str | None, smaller_voxels: str) -> None:
+def imbalance(size_and_error: Floats) -> str:
+    """Nothing, if the error is small enough."""
+    size, error = size_and_error
+    return f"{abs(error) / size:.1%} too {'high' if error > 0 else 'low'}" if abs(error) > _MOST_ERROR * size else ""
+
+
+def require_balanced(balance: Floats, edges: str | None, cure: str) -> None:
     """The voxels must give the cells' integral and volume, and so their mean, unless `edges` gives those up."""
     promised = {None: ("integral", "volume"), "dilute": ("integral",), "fill": ()}[edges]
-    for name, (size, error) in zip(promised, balance.reshape(2, 2), strict=False):
-        if abs(error) > _MOST_ERROR * size:
-            raise BadVolume(
-                f"the voxels at the grid's edge would make its {name} {abs(error) / size:.1%} too "
-                f"{'high' if error > 0 else 'low'}. Choose smaller voxels with {smaller_voxels}."
-                + _OTHER_CURES
-                * (not edges)
-            )
+    for name, error in zip(promised, map(imbalance, balance.reshape(2, 2)), strict=False):
+        if error:
+            cure += "" if edges else _OTHER_CURES
+            raise BadVolume(f"the voxels at the grid's edge would make its {name} {error}. {cure}".rstrip())

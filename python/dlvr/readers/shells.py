@@ -1,4 +1,4 @@
-"""Resamples the grids of a spherical mesh on a box of cubes.
+"""Resamples the grids of a spherical or cylindrical mesh on a box of cubes.
 
 A voxel has the mean by volume of the cells in it, which does not depend on the box that is read. Cells are first shared
 among thin rings around the z axis, and those among the voxels. So all geometry is worked out in two dimensions.
@@ -6,6 +6,7 @@ among thin rings around the z axis, and those among the voxels. So all geometry 
 
 from __future__ import annotations
 
+import copy
 import itertools
 import math
 import warnings
@@ -35,28 +36,37 @@ _RING = 0.5  # A ring's width, in voxels. It is one voxel tall.
 
 
 @dataclass
-class SphericalGrid:
-    edges: Sequence[Floats]  # Of r, theta and phi, rising.
-    read: Callable[[Box], Floats]  # Indexed so too. NaN where there is no data.
+class CurvedGrid:
+    edges: Sequence[Floats]  # Of r, theta and phi, rising. For a cylinder, z takes the place of theta.
+    read: Callable[[Box], Floats]  # Indexed so too, and then by field. NaN where there is no data.
     is_leaf: Callable[[Box], Any] = lambda box: True  # False where finer cells cover these.
+    is_cylindrical: bool = False
 
 
-def _surroundings(ends: Floats, width: float) -> Iterator[SphericalGrid]:
-    """Grids with no data, around a domain that has these ends of r, theta and phi."""
-    around = np.array([[max(ends[0, 0] - width, 0), ends[0, 1] + width], [0, math.pi], ends[2, 0] + np.r_[0, TURN]])
+def _surroundings(ends: Floats, width: float, is_cylindrical: bool) -> Iterator[CurvedGrid]:
+    """Grids with no data, around a domain that has these ends of its edges."""
+    polar = ends[1] + np.r_[-width, width] if is_cylindrical else [0, math.pi]
+    around = np.array([[max(ends[0, 0] - width, 0), ends[0, 1] + width], polar, ends[2, 0] + np.r_[0, TURN]])
     for axis, side in itertools.product(range(3), range(2)):
         gap = np.sort([ends[axis, side], around[axis, side]])
-        if gap[1] - gap[0] > 1e-9 * gap[1]:
-            yield SphericalGrid([*ends[:axis], gap, *around[axis + 1 :]], lambda box: np.full((1, 1, 1), np.nan))
+        if gap[1] - gap[0] > 1e-12 * abs(gap).max():
+            edges = [*ends[:axis], gap, *around[axis + 1 :]]
+            yield CurvedGrid(edges, lambda box: np.full((1, 1, 1, 1), np.nan), is_cylindrical=is_cylindrical)
 
 
 class Cubes:
-    """The voxels. By default they cover the whole sphere, with two for each of its shells, but 64 to 1024 a side."""
+    """The voxels. By default they cover the whole grid, with two for each of its shells, but 64 to 1024 a side.
 
-    def __init__(self, radius: float, shells: int, units: str, side: int | None, low: Any, high: Any) -> None:
+    The grid reaches out to `radius`. A cylinder has its own `heights`, the least and the greatest z.
+    """
+
+    def __init__(
+        self, radius: float, shells: int, units: str, side: int | None, low: Any, high: Any, heights: Any = None
+    ) -> None:
+        usual = np.column_stack([[-radius, radius]] * 2 + [[-radius, radius] if heights is None else heights])
         start, end = (
-            np.full(3, sign * radius) if corner is None else np.array(in_units(corner, units, name, BadVolume), float)
-            for corner, sign, name in ((low, -1, "low"), (high, 1, "high"))
+            own if corner is None else np.array(in_units(corner, units, name, BadVolume), float)
+            for corner, own, name in zip((low, high), usual, ("low", "high"), strict=True)
         )
         if start.shape != (3,) or end.shape != (3,) or not np.all(np.isfinite(end - start) & (start < end)):
             raise BadVolume("the box's corners are x, y, z, and the high one must lie above the low one")
@@ -66,14 +76,30 @@ class Cubes:
             raise BadVolume(f"the side is 1 to {_MOST_VOXELS_A_SIDE} voxels, not {side}")
         self.units, self.start, self.step = units, start, float(np.max(end - start)) / side
         self.shape = tuple(max(math.ceil(length / self.step - 1e-6), 1) for length in (end - start)[::-1])
-        self.axes = [Axis("xyz"[n], Extent(float(start[n]), self.step, units)) for n in (2, 1, 0)]
 
-    def centres(self, box: Box) -> tuple[Floats, Floats, Floats]:
-        """Their r, theta and phi. The last lacks the axis of z."""
+    @property
+    def axes(self) -> list[Axis]:
+        return [Axis("xyz"[n], Extent(float(self.start[n]), self.step, self.units)) for n in (2, 1, 0)]
+
+    def refined(self, tier: int) -> Cubes:
+        return self.moved_to(self.start, self.step / 2**tier, [n << tier if n > 1 else 1 for n in self.shape[::-1]])
+
+    def moved_to(self, start: Any, step: float, counts: Sequence[int]) -> Cubes:
+        cubes = copy.copy(self)
+        cubes.start, cubes.step, cubes.shape = np.array(start, float), step, tuple(counts)[::-1]
+        return cubes
+
+    def contains(self, other: Cubes) -> bool:
+        ours, theirs = (np.r_[-it.start, it.start + it.step * np.array(it.shape[::-1])] for it in (self, other))
+        return bool(np.all(theirs <= ours + 1e-6 * self.step))
+
+    def centres(self, box: Box, is_cylindrical: bool) -> tuple[Floats, Floats, Floats]:
+        """Their three coordinates, which broadcast to the box."""
         cuts = zip(box, self.start[::-1], strict=True)
         z, y, x = np.ix_(*(start + (np.arange(cut.start, cut.stop) + 0.5) * self.step for cut, start in cuts))
         across = np.hypot(x, y)
-        return np.sqrt(across**2 + z**2), np.arctan2(across, z), np.arctan2(y, x)[0]
+        upright = (across, z) if is_cylindrical else (np.sqrt(across**2 + z**2), np.arctan2(across, z))
+        return *upright, np.arctan2(y, x)
 
     def rings(self, box: Box) -> range:
         """The numbers of those that meet it, counted from the z axis."""
@@ -83,13 +109,14 @@ class Cubes:
         nearest, farthest = math.hypot(*np.clip(0, low, high)), math.hypot(*np.maximum(-low, high))
         return range(max(int(nearest / _RING) - 1, 0), int(farthest / _RING) + 2)
 
-    def bounds(self, box: Box) -> _Bounds:
+    def bounds(self, box: Box, is_cylindrical: bool) -> _Bounds:
         """With a margin, for the cells that share a ring with it."""
         low, high = (
             self.start + self.step * np.array([getattr(cut, end) for cut in box[::-1]]) for end in ("start", "stop")
         )
         middle, half = (low + high) / 2, (high - low) / 2 + self.step
-        nearest, farthest = math.hypot(*np.maximum(abs(middle) - half, 0)), math.hypot(*abs(middle) + half)
+        radial = slice(2 if is_cylindrical else 3)
+        nearest, farthest = (math.hypot(*it[radial]) for it in (np.maximum(abs(middle) - half, 0), abs(middle) + half))
 
         def angle_seen(axes: slice) -> float:
             distance, radius = math.hypot(*middle[axes]), math.hypot(*half[axes])
@@ -97,14 +124,14 @@ class Cubes:
 
         theta, phi = math.atan2(math.hypot(*middle[:2]), middle[2]), math.atan2(middle[1], middle[0])
         return _Bounds(
-            ((nearest + farthest) / 2, theta, phi),
-            ((farthest - nearest) / 2, angle_seen(slice(3)), angle_seen(slice(2))),
+            ((nearest + farthest) / 2, middle[2] if is_cylindrical else theta, phi),
+            ((farthest - nearest) / 2, half[2] if is_cylindrical else angle_seen(slice(3)), angle_seen(slice(2))),
         )
 
 
 @dataclass
 class _Bounds:
-    """Ranges of r, theta and phi that hold a box."""
+    """Ranges of the three coordinates that hold a box."""
 
     middles: Sequence[float]
     reaches: Sequence[float]
@@ -114,13 +141,13 @@ class _Bounds:
         apart = (apart + math.pi) % TURN - math.pi if axis == 2 else apart
         return np.asarray(abs(apart) <= self.reaches[axis] + (highs - lows) / 2)
 
-    def cells_of(self, grid: SphericalGrid) -> Box:
+    def cells_of(self, grid: CurvedGrid) -> Box:
         """A box that has all those which meet them. The grid must."""
         met = (np.flatnonzero(self.meet(axis, edges[:-1], edges[1:])) for axis, edges in enumerate(grid.edges))
         return tuple(slice(cells[0], cells[-1] + 1) if len(cells) else slice(0, 0) for cells in met)
 
 
-def _ends_of(grids: Sequence[SphericalGrid]) -> Floats:
+def _ends_of(grids: Sequence[CurvedGrid]) -> Floats:
     return np.array([[edges[[0, -1]] for edges in grid.edges] for grid in grids])
 
 
@@ -128,16 +155,17 @@ class Resampled:
     """Indexed [z][y][x]. The grids' outer edges may be off by `slack`, by axis."""
 
     def __init__(
-        self, grids: Sequence[SphericalGrid], cubes: Cubes, edges: str | None, slack: Sequence[float] = (0, 0, 0)
+        self, grids: Sequence[CurvedGrid], cubes: Cubes, edges: str | None, slack: Sequence[float] = (0, 0, 0)
     ) -> None:
         require_edges(edges)
         self._grids, self._cubes, self._edges, self._slack = grids, cubes, edges, slack
+        self._is_cylindrical = grids[0].is_cylindrical
         self._is_checked = edges == "fill"
         self._shells = np.concatenate([[r[:-1], r[1:]] for r in (grid.edges[0] for grid in grids)], axis=1)
         if edges == "dilute":
             ends = _ends_of(grids)
             domain = np.stack([ends[..., 0].min(axis=0), ends[..., 1].max(axis=0)], axis=1)
-            self._grids = [*grids, *_surroundings(domain, 3 * cubes.step)]
+            self._grids = [*grids, *_surroundings(domain, 3 * cubes.step, self._is_cylindrical)]
         self._ends = _ends_of(self._grids)
 
     def warn_of_small_shells(self) -> None:
@@ -148,7 +176,8 @@ class Resampled:
             warnings.warn(
                 f"the shells from r = {small.min():.3g} to {small.max():.3g}{units} are up to "
                 f"{step / widths.min():.0f} times thinner than a voxel, and are averaged. To see their detail, load a "
-                "smaller box with --min and --max, or more voxels with --side (low=, high= and side=).",
+                "smaller box with --min and --max, or more voxels with --side (low=, high= and side=). --refined, or "
+                "client.ingest for a mesh of yt's, keeps them all.",
                 stacklevel=1,
             )
 
@@ -156,20 +185,22 @@ class Resampled:
         """Raises BadVolume if the grids' edges would spoil the mass. The first call reads all voxels to learn that."""
         if not self._is_checked:
             parts = self.coverages(tuple(slice(0, size) for size in self._cubes.shape))
-            balance = sum((balance_of(coverage, coverage.values(self._edges)) for _, coverage in parts), np.zeros(4))
-            require_balanced(balance, self._edges, "--side, or --min and --max (side=, low= and high=)")
+            balance = sum((balance_of(coverage, coverage.values(self._edges)) for _, (coverage,) in parts), np.zeros(4))
+            require_balanced(
+                balance, self._edges, "Choose smaller voxels with --side, or --min and --max (side=, low= and high=). "
+            )
             self._is_checked = True
         values = np.full([cut.stop - cut.start for cut in box], np.nan)
-        for part, coverage in self.coverages(tuple(box)):
+        for part, (coverage,) in self.coverages(tuple(box)):
             cuts = (
                 slice(cut.start - whole.start, cut.stop - whole.start) for cut, whole in zip(part, box, strict=True)
             )
             values[tuple(cuts)] = coverage.values(self._edges)
         return values
 
-    def coverages(self, box: Box, numbers: npt.NDArray[np.intp] | None = None) -> Iterator[tuple[Box, Coverage]]:
-        """For the parts of a box that meet these grids, by default any."""
-        bounds, sides = self._cubes.bounds(box), [cut.stop - cut.start for cut in box]
+    def coverages(self, box: Box, numbers: npt.NDArray[np.intp] | None = None) -> Iterator[tuple[Box, list[Coverage]]]:
+        """For the parts of a box that meet these grids, by default any. Each has one for each field."""
+        bounds, sides = self._cubes.bounds(box, self._is_cylindrical), [cut.stop - cut.start for cut in box]
         numbers = np.arange(len(self._grids)) if numbers is None else numbers
         for axis in range(3):
             numbers = numbers[bounds.meet(axis, *self._ends[numbers, axis].T)]
@@ -180,43 +211,51 @@ class Resampled:
             counts = [math.prod(cut.stop - cut.start for cut in some) for some in cells]
             in_rings = len(self._cubes.rings(box)) * sides[0] * max(phi.stop - phi.start for _, _, phi in cells)
             if max(sum(counts), in_rings) <= _MOST_VALUES_READ or max(sides) == 1:
-                met = zip((self._grids[number] for number in numbers), cells, counts, strict=True)
-                yield box, self._coverage(box, bounds, [_Cells(grid, some) for grid, some, count in met if count])
+                grids = zip((self._grids[number] for number in numbers), cells, counts, strict=True)
+                if met := [_Cells(grid, some) for grid, some, count in grids if count]:
+                    yield box, self._coverage(box, bounds, met)
                 return
         axis = sides.index(max(sides))
         faces = box[axis].start, box[axis].start + sides[axis] // 2, box[axis].stop
         for ends in itertools.pairwise(faces):
             yield from self.coverages((*box[:axis], slice(*ends), *box[axis + 1 :]), numbers)
 
-    def _coverage(self, box: Box, bounds: _Bounds, met: Sequence[_Cells]) -> Coverage:
-        centres, with_voids = self._cubes.centres(box), self._edges == "dilute"
-        holds_centre, totals = np.zeros(centres[0].shape, bool), np.zeros((2 + with_voids, *centres[0].shape))
+    def _coverage(self, box: Box, bounds: _Bounds, met: Sequence[_Cells]) -> list[Coverage]:
+        centres, with_voids = self._cubes.centres(box, self._is_cylindrical), self._edges == "dilute"
+        shape = max(cells.field_count for cells in met), *(cut.stop - cut.start for cut in box)
+        holds_centre, totals = np.zeros(shape, bool), np.zeros((2 + with_voids, *shape))
         for cells in met:
             holds_centre |= cells.have_data_at(centres, self._slack)
             totals += cells.totals(self._cubes, box, bounds, with_voids)
-        return Coverage(totals[0], totals[1], totals[2] if with_voids else 0, holds_centre)
+        return list(map(Coverage, totals[0], totals[1], totals[2] if with_voids else [0] * shape[0], holds_centre))
+
+
+def _overlaps(bins: npt.NDArray[Any], cells: Floats) -> Floats:
+    """The length that each bin shares with each cell. Both are given by their edges."""
+    return np.asarray(np.maximum(np.minimum.outer(bins[1:], cells[1:]) - np.maximum.outer(bins[:-1], cells[:-1]), 0))
 
 
 class _Cells:
     """A box of one grid's cells."""
 
-    def __init__(self, grid: SphericalGrid, box: Box) -> None:
+    def __init__(self, grid: CurvedGrid, box: Box) -> None:
         self._first_phi = grid.edges[2][0]
         self._edges = [edges[cut.start : cut.stop + 1] for edges, cut in zip(grid.edges, box, strict=True)]
-        self._is_leaf = grid.is_leaf(box)
+        self._is_leaf, self._is_cylindrical = np.expand_dims(grid.is_leaf(box), -1), grid.is_cylindrical
         self._values = np.where(self._is_leaf, grid.read(box), np.nan)
+        self.field_count = self._values.shape[-1]
 
     def have_data_at(self, places: Sequence[Floats], slack: Sequence[float]) -> npt.NDArray[np.bool_]:
         r, theta, phi = places
         start = self._first_phi - slack[2]
-        is_held, cells = np.ones(r.shape, bool), []
+        is_held, cells = np.ones(np.broadcast(*places).shape, bool), []
         for along, edges, off in zip((r, theta, start + (phi - start) % TURN), self._edges, slack, strict=True):
             is_held &= (along >= edges[0] - off) & (along <= edges[-1] + off)
             cells.append(np.searchsorted(edges[1:-1], along, "right"))
-        return np.asarray(is_held & np.isfinite(self._values[tuple(cells)]))
+        return np.asarray(is_held & np.moveaxis(np.isfinite(self._values)[tuple(cells)], -1, 0))
 
     def totals(self, cubes: Cubes, box: Box, bounds: _Bounds, with_voids: bool) -> Floats:
-        """The sums, shares and voids of a Coverage."""
+        """The sums, shares and voids of each field's Coverage."""
         (r, theta, phi), step, rings = self._edges, cubes.step, cubes.rings(box)
         z, y, x = (range(cut.start, cut.stop) for cut in box)
         has_data = np.isfinite(self._values)
@@ -226,9 +265,13 @@ class _Cells:
         def meet_radii(inner: Floats, outer: Floats) -> npt.NDArray[np.bool_]:
             return bounds.meet(0, inner * step, outer * step)
 
-        upright = Shares(r / step, theta, meet_radii, partial(bounds.meet, 1), is_revolved=True)
-        in_rings = upright.summed(terms, (cubes.start[2] / step, 1, z), (0, _RING, rings))  # By z, ring and phi.
         radii = _RING * np.arange(rings.start, rings.stop + 1)
+        if self._is_cylindrical:
+            layers = _overlaps(np.arange(z.start, z.stop + 1), (theta - cubes.start[2]) / step)
+            in_rings = np.tensordot(layers, np.tensordot(_overlaps(radii**2, (r / step) ** 2) / 2, terms, 1), (1, 1))
+        else:
+            upright = Shares(r / step, theta, meet_radii, partial(bounds.meet, 1), is_revolved=True)
+            in_rings = upright.summed(terms, (cubes.start[2] / step, 1, z), (0, _RING, rings))  # By z, ring and phi.
         flat = Shares(radii, phi, np.less, partial(bounds.meet, 2), is_revolved=False)
-        per_area = in_rings.transpose(1, 2, 0, 3) / (np.diff(radii**2) / 2)[:, None, None, None]
+        per_area = np.moveaxis(in_rings, 0, 2) / (np.diff(radii**2) / 2)[:, None, None, None, None]
         return flat.summed(per_area, (cubes.start[0] / step, 1, x), (cubes.start[1] / step, 1, y)).T

@@ -1,9 +1,9 @@
-"""Reads an array on a spherical grid as a box of cubes."""
+"""Reads an array on a spherical grid as a box of cubes, or as leaves."""
 
 from __future__ import annotations
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from typing import Any
@@ -14,10 +14,14 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..grid import ORDERS, Extent
 from ..metadata import Described
-from ..metadata.described import LazyArray
-from ..volume import as_numpy
+from ..metadata.described import LazyArray, Refinement
+from ..processes import usable_cores
+from ..tiers import Tiers
+from ..volume import Volume, as_numpy
+from .curved_leaves import ROOT_SIDE, CurvedLeaves
+from .leaf_mesh import require_tier, tree_of
 from .pasting import Floats
-from .shells import TURN, Box, Cubes, Resampled, SphericalGrid
+from .shells import TURN, Box, Cubes, CurvedGrid, Resampled
 
 _NAMES = "r", "theta", "phi"
 _ROUNDING = 1e-5  # Of an angle in float32, or in print.
@@ -99,6 +103,8 @@ def resampled(
     low: Any,
     high: Any,
     edge_rule: str | None,
+    refined: bool | None,
+    max_tier: int | None,
 ) -> Described:
     """`coordinates` are r, theta and phi. Axes before the last three stay as they are, and so does the packing."""
     order, leading = _order_of(source, coordinates, axes), len(source.shape) - 3
@@ -108,6 +114,10 @@ def resampled(
     ]
     if math.prod(coordinates[1].shape) == 1 and len(edges[2]) > 2:
         raise BadVolume("it is a disc at one theta, and does not say how thick. Give from_spherical theta's two edges.")
+    if side is not None if refined else max_tier is not None:
+        raise BadVolume("a grid that is loaded with --refined takes --max-tier (max_tier=), and any other --side")
+    require_tier(max_tier)
+    side = ROOT_SIDE if refined else side
     cubes = Cubes(edges[0].max(), len(edges[0]) - 1, coordinates[0].units, side, low, high)
     marks = replace(source.encoding.with_fills(fill_values), scale=1, offset=0)
     dtype = np.result_type(source.array.dtype, np.float32)
@@ -119,16 +129,34 @@ def resampled(
             cuts[axis] = slice(len(edges[axis]) - 1 - box[axis].stop, len(edges[axis]) - 1 - box[axis].start)
         stored = as_numpy(source.array[(*before, *(cuts["xyz".index(letter)] for letter in order))])
         marks.require_no_doubt(stored)
-        return np.flip(marks.decode(stored).astype(float).transpose([order.index(it) for it in "xyz"]), falling)
+        return np.flip(marks.decode(stored).astype(float).transpose([order.index(it) for it in "xyz"]), falling)[
+            ..., None
+        ]
 
     @cache
     def voxels(before: tuple[int, ...]) -> Resampled:
-        return Resampled([SphericalGrid(list(map(np.sort, edges)), partial(cells, before))], cubes, edge_rule)
+        return Resampled([CurvedGrid(list(map(np.sort, edges)), partial(cells, before))], cubes, edge_rule)
 
     def read(key: Any) -> Any:
         return voxels(key[:leading])[key[leading:]].astype(dtype)
 
-    voxels(()).warn_of_small_shells()
+    def leaves(read: Callable[[Box], Floats]) -> CurvedLeaves:
+        return CurvedLeaves([CurvedGrid(list(map(np.sort, edges)), read)], cubes, edge_rule)
+
+    def read_leaves(volume: Volume, block: int) -> Tiers:
+        volume.require_whole()
+        # Forked processes must not share a file.
+        all_cells = cells(volume.moment_key[:leading], tuple(slice(0, len(each) - 1) for each in edges))
+        mesh = leaves(all_cells.__getitem__)
+        tree = tree_of(mesh.shape, mesh.splitter, [block], max_tier)
+        return mesh.read(tree, [volume], range(len(tree)), usable_cores())[0]
+
+    refinement = None
+    if refined:
+        mesh = leaves(partial(cells, ()))
+        refinement = Refinement(tree_of(mesh.shape, mesh.splitter, mesh.blocks, max_tier).block, read_leaves)
+    else:
+        voxels(()).warn_of_small_shells()
     whole = [slice(0, size) for size in source.shape[leading:]]
     return replace(
         source,
@@ -143,4 +171,5 @@ def resampled(
         unread=(),
         own_roles=(),
         raw_offset=None,
+        refinement=refinement,
     )

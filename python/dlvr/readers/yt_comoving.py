@@ -22,18 +22,11 @@ def _is_comoving(field: Field, units: Any) -> bool:
     return any(_EXPANDING.fullmatch(str(symbol)) for symbol in _unit(field, units).expr.free_symbols)
 
 
-def _is_per_volume(field: Field) -> bool:
-    """As the densities of mass, number, momentum and energy are."""
-    from unyt.dimensions import length
-
-    return bool(field.units.dimensions.as_powers_dict().get(length, 0) < 0)
-
-
 def _comoving_options(field: Field) -> str:
     """Those nearest to the default units. Others, such as g/Mpccm**3, can take the values out of float32's range."""
     proper, units = field.mesh.units.length, field.mesh.units.of_values(field.units)
     comoving = proper if _is_comoving(field, proper) else f"{proper}cm"
-    if not _is_per_volume(field):
+    if not field.is_per_volume:
         return f'length_units="{comoving}"'
     if not _is_comoving(field, units):
         units = units * (_unit(field, proper) / _unit(field, comoving)) ** 3
@@ -42,7 +35,7 @@ def _comoving_options(field: Field) -> str:
 
 def cure_of_expansion(field: Field) -> str:
     return (
-        "The box of a cosmological run expands, so its outputs share a grid only in comoving lengths. Give from_yt "
+        "The box of a cosmological run expands, so its outputs share a grid only in comoving lengths. Give "
         f"{_comoving_options(field)} from the first output on, or load each output as a dataset of its own."
     )
 
@@ -51,9 +44,9 @@ def require_one_frame(field: Field, units: str | None, length_units: str | None)
     """Only a user who names both units gets a proper density on comoving lengths, or the reverse."""
     lengths = length_units or field.mesh.units.length
     is_mixed = _is_comoving(field, lengths) != _is_comoving(field, field.units)
-    if is_mixed and _is_per_volume(field) and not (units and length_units):
+    if is_mixed and field.is_per_volume and not (units and length_units):
         raise BadVolume(
             f"{field.name} would be in {field.units} and its lengths in {lengths}. Only one of those is comoving, so "
-            "its integrals would be off by the cube of the expansion factor. Give from_yt both in comoving units, "
+            "its integrals would be off by the cube of the expansion factor. Give both in comoving units, "
             f"such as {_comoving_options(field)}."
         )

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import threading
 from collections import OrderedDict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -118,6 +118,7 @@ class Field:
             dataset.quan(1, self._own_units).to(units).units if units else mesh.units.of_values(self._own_units)
         )
         self._key = object()
+        self.is_stored = dataset.field_info.field_aliases.get(self.name, self.name) in dataset.field_list
 
         # yt wraps an offset from the centre as if every domain began at 0.
         is_wrapped_rightly = (
@@ -144,6 +145,21 @@ class Field:
     @property
     def is_amount(self) -> bool:
         return self._own_units.dimensions in _AMOUNTS
+
+    @property
+    def is_per_volume(self) -> bool:
+        """As the densities of mass, number, momentum and energy are."""
+        return bool(self.units.dimensions.as_powers_dict().get(length, 0) < 0)
+
+    def keeps_its_sum(self, extensive: bool | None) -> bool:
+        """For cells that are not the voxels' size. `extensive` is what the user has said."""
+        if (is_extensive := self.is_extensive if extensive is None else extensive) is None:
+            raise BadVolume(
+                f"{self.name}, in {self.units}, may grow with a cell's volume as mass does, and not all cells are the "
+                "voxels' size. Give extensive=True (--extensive) to keep its sum over the cells, or extensive=False "
+                "(--no-extensive) to keep their values."
+            )
+        return is_extensive
 
     def _require_neighbours(self) -> None:
         mesh, problem = self.mesh, ""
@@ -185,18 +201,15 @@ class Field:
 
         Each has that level's sizes, the leaves' indices with a row for each axis, and their values.
         """
-        mesh = self.mesh
-        for chunk in mesh.region(low, high, self.parameters).chunks([], "io"):
-            if not (levels := chunk.ires).size:
-                continue
-            if (values := self._of(chunk)).ndim != 1:
-                raise self._no_scalar()
-            places = ((chunk.fcoords.d - mesh.left) / (mesh.right - mesh.left)).T
-            for level in np.unique(levels):
-                sizes, is_chosen = mesh.sizes_at(level), levels == level
-                cells = (places.compress(is_chosen, axis=1) * sizes[:, None]).astype(np.int64)
-                cells = np.minimum(cells, sizes[:, None] - 1)
-                yield sizes, cells, self._known(values[is_chosen], cells, sizes)
+        for chunk, batches in self.mesh.octree_chunks(low, high, self.parameters):
+            for sizes, cells, is_chosen in batches:
+                yield sizes, cells, self.in_chunk(chunk, sizes, cells, is_chosen)
+
+    def in_chunk(self, chunk: Any, sizes: Indices, cells: Indices, is_chosen: Any) -> Floats:
+        """The values of one of the batches of Mesh.octree_chunks()."""
+        if (values := self._of(chunk)).ndim != 1:
+            raise self._no_scalar()
+        return self._known(values[is_chosen], cells, sizes)
 
     def _of(self, cells: Any) -> Floats:
         dataset = self.mesh.dataset
@@ -227,6 +240,28 @@ class Field:
 
     def _no_scalar(self) -> BadVolume:
         return BadVolume(f"{self.name} has not one value for each cell. Choose a scalar at the cells' centres.")
+
+
+def in_whole_grids(fields: Sequence[Field], numbers: Indices) -> tuple[Indices, list[Floats]]:
+    """Reads some of a mesh's grids at once, which takes yt far less time than one by one.
+
+    Gives their numbers in some order, and for each field all their cells in that order, flattened.
+    """
+    mesh = fields[0].mesh
+    by_id = {mesh.grids[number].id: number for number in numbers}
+    cells = mesh.dataset.data_collection(
+        [mesh.grids[number] for number in numbers], field_parameters=fields[0].parameters
+    )
+    cells.get_data([field.name for field in fields if field.is_stored])
+    mesh.dataset.index._identify_base_chunk(cells)
+    numbers = np.array([by_id[grid.id] for grid in cells._chunk_info])
+    found = []
+    for field in fields:
+        values = np.concatenate(list(map(field._read_grid, numbers)), axis=None) if field.reach else field._of(cells)
+        if values.shape != (np.prod(mesh.stops[numbers] - mesh.firsts[numbers], axis=1).sum(),):
+            raise field._no_scalar()
+        found.append(values)
+    return numbers, found
 
 
 @contextlib.contextmanager

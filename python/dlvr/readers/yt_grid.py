@@ -16,9 +16,9 @@ from ..metadata import Described
 from ..volume import Volume
 from .pasting import Canvas, Floats
 from .yt_comoving import cure_of_expansion, require_one_frame
+from .yt_curved import curved_voxels, require_intensive
 from .yt_mesh import Mesh
 from .yt_particles import deposited, list_of_particles
-from .yt_spherical import spherical_voxels
 
 if TYPE_CHECKING:
     from .yt_field import Field
@@ -46,12 +46,7 @@ class _EvenGrid:
         self.periodic = "".join("xyz"[axis] for axis in np.flatnonzero(wraps))
 
     def place_in(self, units: str) -> dict[str, Any]:
-        mesh = self._mesh
-        origin, spacing = mesh.corner(self._sizes, self._first), (mesh.right - mesh.left) / self._sizes
-        is_made_up = ~mesh.is_resolved & (mesh.left == 0) & (mesh.right == 1)  # By yt, for a run without that axis.
-        spacing[is_made_up] = spacing[mesh.is_resolved].min()
-        origin, spacing = (mesh.in_length_units(lengths, units) for lengths in (origin, spacing))
-        return {"origin": origin.tolist(), "spacing": spacing.tolist(), "length_units": units}
+        return self._mesh.place_of(self._sizes, self._first, units)
 
     def __getitem__(self, key: tuple[slice, ...]) -> Floats:
         field, mesh, sizes = self._field, self._mesh, self._sizes
@@ -91,20 +86,10 @@ def _finest_level(mesh: Mesh, box: tuple[Floats, Floats], cell_counts: Mapping[i
     fitting = max((level for level in range(finest) if math.prod(shape_at(level)) <= most), default=0)
     voxels = " x ".join(map(str, shape_at(finest)))
     raise BadVolume(
-        f"the finest level, {finest}, would spread {cells:,} cells over {voxels} voxels. Give from_yt a smaller box "
-        f"with low= and high=, or a level: level={fitting} averages the finer cells, and level={finest} keeps them."
+        f"the finest level, {finest}, would spread {cells:,} cells over {voxels} voxels. client.ingest loads the mesh "
+        f"as it is. Or give from_yt a smaller box with low= and high=, or a level: level={fitting} averages the finer "
+        f"cells, and level={finest} keeps them."
     )
-
-
-def _is_extensive(field: Field, stated: bool | None) -> bool:
-    """For cells that are not the voxels' size."""
-    if (is_extensive := field.is_extensive if stated is None else stated) is None:
-        raise BadVolume(
-            f"{field.name}, in {field.units}, may grow with a cell's volume as mass does, and not all cells are the "
-            "voxels' size. Give from_yt extensive=True to keep its sum over the cells, or extensive=False to keep "
-            "their values."
-        )
-    return is_extensive
 
 
 def _even_grid(
@@ -114,7 +99,7 @@ def _even_grid(
     cell_counts = mesh.cell_counts(*box) if mesh.has_cells else {}
     level = _finest_level(mesh, box, cell_counts) if level is None else level
     is_resampled = field.is_on_mesh and set(cell_counts) != {level}
-    grid = _EvenGrid(field, level, box, is_resampled and _is_extensive(field, extensive), allow_gaps)
+    grid = _EvenGrid(field, level, box, is_resampled and field.keeps_its_sum(extensive), allow_gaps)
     if not field.is_on_mesh:
         grid[(slice(0, 1),) * 3]  # Only making a voxel shows whether yt can.
     if field.is_of_particles and field.is_amount and extensive is not False:
@@ -125,7 +110,7 @@ def _even_grid(
     return grid
 
 
-def _one_dataset(given: Any) -> Any:
+def one_dataset(given: Any) -> Any:
     import yt
     from yt.data_objects.static_output import Dataset
     from yt.utilities.exceptions import YTException
@@ -153,6 +138,33 @@ def _require_one_field(field: Any) -> None:
         )
 
 
+def field_of(
+    mesh: Mesh, name: Any, units: str | None, length_units: str | None, parameters: Mapping[str, Any]
+) -> Field:
+    from unyt.exceptions import UnitConversionError, UnitParseError
+
+    from .yt_field import Field
+
+    try:
+        field = Field(mesh, name, units, parameters)
+        mesh.in_length_units(1, length_units or mesh.units.length)
+    except (UnitConversionError, UnitParseError) as error:
+        raise BadVolume(f"{name} cannot be given those units: {error}") from error
+    if mesh.is_cosmological:
+        require_one_frame(field, units, length_units)
+    if field.is_of_particles and mesh.has_cells:
+        raise list_of_particles(field)
+    return field
+
+
+def label(found: Described, field: Field) -> None:
+    """Gives it the field's name, units and time."""
+    mesh = field.mesh
+    found.units, found.time, found.time_units = str(field.units), mesh.time, mesh.units.time
+    fluid, found.field = field.name
+    found.group = "gas" if mesh.dataset.field_info.field_aliases.get(("gas", found.field)) == field.name else fluid
+
+
 def from_yt(
     dataset: Any,
     field: Any,
@@ -177,44 +189,29 @@ def from_yt(
     `periodic` names the axes that wrap, where yt does not know them. `field_parameters` are yt's, such as center (by
     default the domain's), normal and bulk_velocity.
 
-    A spherical dataset is resampled as by from_spherical(), so it takes `edges`, and a `side` for a `level`.
+    A spherical or cylindrical one is resampled as by from_spherical(), so it takes `edges`, and a `side` for a `level`.
     Raises BadVolume for other curved or uneven grids, and unless `allow_gaps`, where the mesh does not fill its domain.
     """
-    from unyt.exceptions import UnitConversionError, UnitParseError
-
-    from .yt_field import Field
-
     _require_one_field(field)
     if level is not None and not (isinstance(level, numbers.Integral) and 0 <= level <= _DEEPEST_LEVEL):
         raise BadVolume(f"the level is a whole number from 0 to {_DEEPEST_LEVEL}, not {level!r}")
-    mesh = Mesh(_one_dataset(dataset), periodic)
-    if level if mesh.geometry == "spherical" else (side, edges) != (None, None):
-        raise BadVolume("a spherical dataset takes a side and edges, and any other a level")
-    try:
-        source = Field(mesh, field, units, field_parameters or {})
-        mesh.in_length_units(1, length_units or mesh.units.length)
-    except (UnitConversionError, UnitParseError) as error:
-        raise BadVolume(f"{field} cannot be given those units: {error}") from error
-    if mesh.is_cosmological:
-        require_one_frame(source, units, length_units)
-    if source.is_of_particles and mesh.has_cells:
-        raise list_of_particles(source)
+    mesh = Mesh(one_dataset(dataset), periodic)
+    if level if mesh.geometry != "cartesian" else (side, edges) != (None, None):
+        raise BadVolume("a spherical or cylindrical dataset takes a side and edges, and any other a level")
+    source = field_of(mesh, field, units, length_units, field_parameters or {})
     corners = [None if it is None else mesh.point(it, length_units or "code_length") for it in (low, high)]
 
-    if mesh.geometry == "spherical":
-        if _is_extensive(source, extensive):
-            raise BadVolume(f"{source.name} grows with a cell's volume. On a spherical grid, load its density instead.")
+    if mesh.geometry != "cartesian":
+        require_intensive(source, extensive)
         place: dict[str, Any] = {"length_units": length_units or mesh.units.length}
-        found = spherical_voxels(source, place["length_units"], side, corners, allow_gaps, edges)
+        found = curved_voxels(source, place["length_units"], side, corners, allow_gaps, edges)
     else:
         box = mesh.left if corners[0] is None else corners[0], mesh.right if corners[1] is None else corners[1]
         grid = _even_grid(source, level, box, extensive, allow_gaps)
         found, place = Described(grid), grid.place_in(length_units or mesh.units.length) | {"axes": "xyz"}
         found.periodic = grid.periodic
-    found.units, found.time, found.time_units = str(source.units), mesh.time, mesh.units.time
+    label(found, source)
     found.cure_of_other_grid = "Give from_yt the same level= or side=, and the same length_units=, for every output."
     if mesh.is_cosmological:
         found.cure_of_other_grid += f" {cure_of_expansion(source)}"
-    fluid, found.field = source.name
-    found.group = "gas" if mesh.dataset.field_info.field_aliases.get(("gas", found.field)) == source.name else fluid
     return Volume(found, **place)

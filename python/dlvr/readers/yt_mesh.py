@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 
 from ..errors import BadVolume
 from ..quantities import in_units, units_of
@@ -18,16 +20,17 @@ _PRESUMED_PERIODIC = {"AthenaDataset", "AthenaPPDataset", "EnzoEDataset", "Gadge
 
 
 def _geometry_of(dataset: Any) -> str:
-    """Raises BadVolume unless its cells are equal boxes on each level, or lie in spherical grids."""
+    """Raises BadVolume unless its cells are equal boxes on each level, or lie in spherical or cylindrical grids."""
     import yt
 
     geometry = str(getattr(dataset.geometry, "value", dataset.geometry))
     grids = getattr(dataset.index, "grids", [])[:1]
     if (order := "".join(dataset.coordinates.axis_order)) != "xyz" and sorted(order) == list("xyz"):
         raise BadVolume(f"its axes are in the order {order}. Upload a covering grid's array, with axes={order!r}.")
-    if geometry == "spherical" and len(grids):
+    geometry = "cylindrical" if geometry == "polar" else geometry  # Only the order of its axes differs.
+    if geometry in ("spherical", "cylindrical") and len(grids):
         return geometry
-    if geometry == "spherical" and getattr(dataset, "logarithmic", False):
+    if geometry in ("spherical", "cylindrical") and getattr(dataset, "logarithmic", False):
         raise BadVolume(f"yt {yt.__version__} gives no grids for Athena++'s logarithmic radii. Use yt 4.4, or a newer.")
     if geometry == "spherical":
         problem = "its spherical mesh is not made of grids (dlvr.from_spherical takes its array)"
@@ -160,6 +163,24 @@ class Mesh:
                 counts[int(level)] = counts.get(int(level), 0) + int(count)
         return counts
 
+    def octree_chunks(
+        self, low: Floats, high: Floats, parameters: dict[str, Any] | None = None
+    ) -> Iterator[tuple[Any, Iterator[tuple[Indices, Indices, npt.NDArray[np.bool_]]]]]:
+        """yt's chunks of the leaves that meet a box, each with a batch for each of its levels.
+
+        A batch has that level's sizes, its leaves' indices with a row for each axis, and which of the chunk's they are.
+        """
+
+        def batches(chunk: Any) -> Iterator[tuple[Indices, Indices, npt.NDArray[np.bool_]]]:
+            levels, places = chunk.ires, ((chunk.fcoords.d - self.left) / (self.right - self.left)).T
+            for level in np.unique(levels):
+                sizes, is_chosen = self.sizes_at(level), levels == level
+                cells = (places.compress(is_chosen, axis=1) * sizes[:, None]).astype(np.int64)
+                yield sizes, np.minimum(cells, sizes[:, None] - 1), is_chosen
+
+        chunks = self.region(low, high, parameters).chunks([], "io")
+        return ((chunk, batches(chunk)) for chunk in chunks if chunk.ires.size)
+
     def region(self, low: Floats, high: Floats, parameters: dict[str, Any] | None = None) -> Any:
         """yt's selection of the cells that meet a box, wherever their centres lie."""
         centre = (parameters or {}).get("center", self.dataset.domain_center)
@@ -193,6 +214,14 @@ class Mesh:
 
     def corner(self, sizes: Indices, cell: Indices) -> Floats:
         return np.where(cell == sizes, self.right, self.left + (self.right - self.left) * (cell / sizes))
+
+    def place_of(self, sizes: Indices, first: Indices, units: str) -> dict[str, Any]:
+        """That of a volume which begins at this cell of a level."""
+        origin, spacing = self.corner(sizes, first), (self.right - self.left) / sizes
+        is_made_up = ~self.is_resolved & (self.left == 0) & (self.right == 1)  # By yt, for a run without that axis.
+        spacing[is_made_up] = spacing[self.is_resolved].min()
+        origin, spacing = (self.in_length_units(lengths, units) for lengths in (origin, spacing))
+        return {"origin": origin.tolist(), "spacing": spacing.tolist(), "length_units": units}
 
     def in_length_units(self, lengths: Any, units: str) -> Floats:
         by = float(self.dataset.quan(1, "code_length").to(units))

@@ -1,5 +1,6 @@
 #include "tools/cli/command.h"
 #include "tools/cli/upload_options.h"
+#include "tools/formats/python_reader.h"
 #include "tools/formats/series.h"
 
 namespace dlvr {
@@ -10,6 +11,7 @@ constexpr const char* kExamples = R"(Examples:
   dlvr ingest --dir cluster --dataset run7 --array vars/rho --units g/cm^3 data.00*.h5
   dlvr ingest --dir cluster --dataset run7 --array vars/rho --append --time 0.25 data.0042.h5
   dlvr ingest --dir cluster --dataset run8 --shape 512,512,256 --type '>f8' rho.dbl
+  dlvr ingest --dir cluster --dataset sn --array density --array temperature --follow plt*
   dlvr ingest --url https://gateway:7443 --token-file token --dataset big --part 3/16 big.npy
 A negative --spacing turns an axis round.
 An upload that was interrupted carries on when the same command is run again.)";
@@ -19,6 +21,8 @@ struct IngestOptions {
   ReadOptions read;
   std::vector<int32_t> shape;
   std::string type;
+  std::vector<std::string> arrays;
+  bool is_refined = false;
   std::vector<std::filesystem::path> files;
 };
 
@@ -32,7 +36,9 @@ std::string check_scale(const std::string& text) {
 
 void add_read_options(CLI::App& command, IngestOptions& options) {
   ReadOptions& read = options.read;
-  command.add_option("--array", read.array, "Which of the file's arrays to load");
+  command
+      .add_option("--array", options.arrays, "Which of the file's arrays to load; of a mesh, several give NAME_ARRAY")
+      ->allow_extra_args(false);
   command.add_flag("--first-axis-is-time", read.first_axis_is_time, "The array is (t, z, y, x)");
   command.add_flag("--sparse", read.is_sparse, "Absent chunks and holes in the file are meant, and no damage");
   command.add_flag("--ignore-checksum", read.ignores_checksum, "Load FITS whose DATASUM is out of date");
@@ -76,7 +82,25 @@ void add_assembly_options(CLI::App& command, Json& assembly) {
       ->check(CLI::IsMember({"dilute", "fill"}));
 }
 
+// Only Python reads their values.
+void add_mesh_options(CLI::App& command, bool& is_refined) {
+  const auto flag = [&](const char* name, const char* help) {
+    command.add_flag_function(name, [&is_refined](int64_t) { is_refined = true; }, help);
+  };
+  const auto option = [&](const char* name, const char* help) {
+    command.add_option_function<double>(name, [&is_refined](double) { is_refined = true; }, help)->type_name("N");
+  };
+  flag("--refined", "Read the files with yt, or keep all cells of a --spherical grid");
+  option("--max-tier", "Refined: halve the voxels at most so often, and average finer cells");
+  flag("--follow", "Meshes: append further outputs as the simulation finishes them");
+  option("--stop-after", "Stop following once nothing has come for so many seconds");
+  flag("--extensive,--no-extensive", "Meshes: whether the field grows with a cell's volume");
+  flag("--allow-gaps", "Meshes: the cells are not meant to fill the domain");
+}
+
 void ingest(IngestOptions& options) {
+  if (options.is_refined || options.arrays.size() > 1) hand_over_to_python();
+  if (!options.arrays.empty()) options.read.array = options.arrays[0];
   options.upload.hand_over_place(options.read.origin, options.read.spacing);
   if (!options.shape.empty()) {
     options.read.raw_shape = {options.shape[0], options.shape[1], options.shape[2]};
@@ -89,13 +113,14 @@ void ingest(IngestOptions& options) {
 }
 
 const Command kIngest(Topic::data, [](CLI::App& program) {
-  CLI::App& command =
-      *program.add_subcommand("ingest", "Load volume files: .npy, raw, BOV, HDF5, NetCDF, FITS, VTK or NRRD");
+  CLI::App& command = *program.add_subcommand(
+      "ingest", "Load volume files: .npy, raw, BOV, HDF5, NetCDF, FITS, VTK, NRRD or refined meshes");
   const auto options = std::make_shared<IngestOptions>();
   options->upload.add_to(command);
   options->upload.allow_appending(command);
   add_read_options(command, *options);
   add_assembly_options(command, options->read.assembly);
+  add_mesh_options(command, options->is_refined);
   command.add_option("files", options->files, "One file a timestep, in order")->required()->type_name("FILE");
   command.footer(kExamples);
   command.callback([options] { ingest(*options); });

@@ -9,6 +9,7 @@
 
 #include <cstdio>
 #include <cstring>
+#include <fstream>
 #include <mutex>
 
 #include "common/base/check.h"
@@ -23,17 +24,35 @@ int checked(ssize_t result) {
   return static_cast<int>(result);
 }
 
+// The command that runs one of the package's modules.
+class PythonCommand {
+ public:
+  PythonCommand(const char* module, const std::vector<std::string>& arguments)
+      : archive_(checked(memfd_create("dlvr", 0))) {
+    checked(::write(archive_, reader_zip().data(), reader_zip().size()));
+    const char* chosen = std::getenv("DLVR_PYTHON");
+    words_ = {chosen ? chosen : "/usr/bin/python3", fmt::format("/proc/self/fd/{}", archive_), module};
+    words_.insert(words_.end(), arguments.begin(), arguments.end());
+    argv_.resize(words_.size() + 1);
+    std::ranges::transform(words_, argv_.begin(), [](std::string& word) { return word.data(); });
+  }
+  PythonCommand(const PythonCommand&) = delete;
+  PythonCommand& operator=(const PythonCommand&) = delete;
+  ~PythonCommand() { ::close(archive_); }
+
+  const char* program() const { return argv_[0]; }
+  char* const* argv() const { return argv_.data(); }
+
+ private:
+  int archive_;
+  std::vector<std::string> words_;
+  std::vector<char*> argv_;
+};
+
 class PythonReader {
  public:
   explicit PythonReader(const std::vector<std::filesystem::path>& paths) {
-    const int archive = checked(memfd_create("dlvr", 0));
-    checked(::write(archive, reader_zip().data(), reader_zip().size()));
-    const char* chosen = std::getenv("DLVR_PYTHON");
-    std::vector<std::string> words{chosen ? chosen : "/usr/bin/python3", fmt::format("/proc/self/fd/{}", archive)};
-    words.insert(words.end(), paths.begin(), paths.end());
-    std::vector<char*> argv(words.size() + 1);
-    std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
-
+    const PythonCommand python("dlvr.serving", {paths.begin(), paths.end()});
     std::array<int, 2> ends{};
     checked(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()));
     link_.reset(fdopen(ends[0], "r"));
@@ -41,15 +60,14 @@ class PythonReader {
     posix_spawn_file_actions_init(&actions);
     posix_spawn_file_actions_adddup2(&actions, ends[1], STDIN_FILENO);
     posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
-    const int error = posix_spawnp(&pid_, argv[0], &actions, nullptr, argv.data(), environ);
+    const int error = posix_spawnp(&pid_, python.program(), &actions, nullptr, python.argv(), environ);
     posix_spawn_file_actions_destroy(&actions);
     ::close(ends[1]);
-    ::close(archive);
     if (error == 0) return;
     throw bad_file(paths[0], fmt::format("it is not .npy, so it takes Python, and {} cannot be run ({}). "
                                          "Install python3-h5py, or set DLVR_PYTHON. For raw values, give --shape "
                                          "NX,NY,NZ and --type.",
-                                         words[0], std::strerror(error)));
+                                         python.program(), std::strerror(error)));
   }
   PythonReader(const PythonReader&) = delete;
   PythonReader& operator=(const PythonReader&) = delete;
@@ -121,6 +139,18 @@ std::unique_ptr<StoredArray> open_as_described(const Index3& shape, const Json& 
 
 }  // namespace
 
+void hand_over_to_python() {
+  std::ifstream command_line("/proc/self/cmdline");
+  std::vector<std::string> words;
+  for (std::string word; std::getline(command_line, word, '\0');) words.push_back(word);
+  const PythonCommand python("dlvr.__main__", {std::ranges::find(words, "ingest"), words.end()});
+  execvp(python.program(), python.argv());
+  throw Fault(
+      FaultKind::bad_input, "bad_file",
+      fmt::format("loading a mesh takes Python, and {} cannot be run ({}). Install python3-yt, or set DLVR_PYTHON.",
+                  python.program(), std::strerror(errno)));
+}
+
 Series open_series_in_python(const std::vector<std::filesystem::path>& paths, const ReadOptions& options,
                              const Json& stated) {
   Json given{{"sparse", options.is_sparse}, {"ignore_checksum", options.ignores_checksum}}, fills = Json::array();
@@ -133,12 +163,16 @@ Series open_series_in_python(const std::vector<std::filesystem::path>& paths, co
   if (options.offset) given["offset"] = *options.offset;
   for (const double fill : options.fill_values) fills.push_back(fmt::format("{}", fill));  // JSON has no NaN.
 
-  const auto reader = std::make_shared<PythonReader>(paths);
+  auto reader = std::make_shared<PythonReader>(paths);
   Json answer = reader->ask({{"options", given},
                              {"fills", fills},
                              {"first_axis_is_time", options.first_axis_is_time},
                              {"stated", stated},
                              {"needs_times", options.needs_times}});
+  if (answer.contains("are_meshes")) {
+    reader.reset();
+    hand_over_to_python();
+  }
   if (answer.contains("question")) answer = reader->ask(options.earlier_times());
   const Json& found = answer.at("dataset");
   Series series{.found = dataset_from_json(found.at("name"), found), .axes = answer.at("axes")};

@@ -1,0 +1,125 @@
+"""The grids of a spherical or cylindrical yt dataset, which may be refined or stretched, as cubes or as leaves."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from ..errors import BadVolume
+from ..metadata.described import Described, LazyArray
+from .curved_leaves import CurvedLeaves
+from .pasting import Floats
+from .shells import TURN, Box, Cubes, CurvedGrid, Resampled
+
+if TYPE_CHECKING:
+    from .yt_field import Field
+    from .yt_mesh import Mesh
+
+# Neighbours' edges may differ by rounding, and a pole or a seam may lie just beyond an edge in float32.
+_LENGTH_SLACK, _ANGULAR_SLACK = 1e-12, 1e-6
+
+
+def require_intensive(field: Field, extensive: bool | None) -> None:
+    if field.keeps_its_sum(extensive):
+        raise BadVolume(
+            f"{field.name} grows with a cell's volume. On a {field.mesh.geometry} grid, load its density instead."
+        )
+
+
+def _axes_of(mesh: Mesh) -> list[int]:
+    """yt's, in the order of a CurvedGrid."""
+    if mesh.geometry == "cylindrical" and mesh.dataset.dataset_type == "athena_pp":
+        return [0, 2, 1]  # Its files have r, phi, z, which yt 4.1 takes for r, z, phi.
+    names = ("r", "theta", "phi") if mesh.geometry == "spherical" else ("r", "z", "theta")
+    return [mesh.dataset.coordinates.axis_id[name] for name in names]
+
+
+def _is_flat(mesh: Mesh) -> bool:
+    """Whether it is a cylindrical run without z."""
+    return mesh.geometry == "cylindrical" and not mesh.is_resolved[_axes_of(mesh)[1]]
+
+
+def _edges_of(grid: Any, axis: int) -> Floats:
+    low, high = float(grid.LeftEdge.d[axis]), float(grid.RightEdge.d[axis])
+    if not hasattr(grid, "cell_widths"):
+        return np.linspace(low, high, int(grid.ActiveDimensions[axis]) + 1)
+    return np.concatenate([[low], low + np.cumsum(np.asarray(grid.cell_widths[axis], float))[:-1], [high]])
+
+
+def _grid(fields: Sequence[Field], number: int, cubes: Cubes) -> CurvedGrid:
+    mesh = fields[0].mesh
+    grid, axes, is_cylindrical = mesh.grids[number], _axes_of(mesh), mesh.geometry == "cylindrical"
+    r, polar, phi = (_edges_of(grid, axis) for axis in axes)
+    # A run without a coordinate is the same all along it, whatever width yt gives it.
+    if _is_flat(mesh):
+        polar = cubes.start[2] + cubes.step * np.array([0.0, cubes.shape[0]])
+    elif is_cylindrical:
+        polar = mesh.in_length_units(polar, cubes.units)
+    elif not mesh.is_resolved[axes[1]]:
+        polar = np.array([0, math.pi])
+    phi = phi if mesh.is_resolved[axes[2]] else np.array([0, TURN])
+
+    def read_one(field: Field, box: Box) -> Floats:
+        values = field.in_grid(number).transpose(axes)[box].copy()
+        # For neighbours beyond the ends of the first two coordinates, yt takes the other end's.
+        for n, axis in enumerate(axes[:2] if field.reach else ()):
+            cells, count = np.arange(box[n].start, box[n].stop), grid.ActiveDimensions[axis]
+            gaps = grid.LeftEdge.d[axis] - mesh.left[axis], mesh.right[axis] - grid.RightEdge.d[axis]
+            for gap, is_unknown in zip(gaps, (cells < field.reach, cells >= count - field.reach), strict=True):
+                if mesh.is_resolved[axis] and gap < 1e-9 * (mesh.right - mesh.left)[axis]:
+                    values.swapaxes(0, n)[is_unknown] = np.nan
+        return values
+
+    return CurvedGrid(
+        (mesh.in_length_units(r, cubes.units), polar, phi),
+        lambda box: np.stack([read_one(field, box) for field in fields], axis=-1),
+        lambda box: grid.child_mask.transpose(axes)[box],
+        is_cylindrical,
+    )
+
+
+def _grids(fields: Sequence[Field], cubes: Cubes, allow_gaps: bool) -> tuple[list[CurvedGrid], Sequence[float]]:
+    """With their slack."""
+    mesh = fields[0].mesh
+    shares = ((grid.RightEdge.d - grid.LeftEdge.d) / (mesh.right - mesh.left) for grid in mesh.grids if not grid.Parent)
+    if not allow_gaps and sum(np.prod(share[mesh.is_resolved]) for share in shares) <= 1 - 1e-5:
+        raise BadVolume("yt's cells do not fill the domain. If that is meant, give allow_gaps=True (--allow-gaps).")
+    slack = _LENGTH_SLACK * float(mesh.in_length_units(mesh.right[_axes_of(mesh)[0]], cubes.units))
+    slacks = slack, slack if mesh.geometry == "cylindrical" else _ANGULAR_SLACK, _ANGULAR_SLACK
+    return [_grid(fields, number, cubes) for number in range(len(mesh.grids))], slacks
+
+
+def cubes_around(mesh: Mesh, domain: Floats, units: str, side: int | None, corners: Sequence[Floats | None]) -> Cubes:
+    """`domain` has the low and the high ends of yt's axes. It and the box's corners are in the code's units."""
+    radial, polar, _ = _axes_of(mesh)
+    ends = mesh.in_length_units(domain, units)
+    low, high = (None if corner is None else mesh.in_length_units(corner, units) for corner in corners)
+    shells = int(mesh.sizes_at(mesh.levels[-1])[radial])
+    heights = (
+        None if mesh.geometry == "spherical" else [0, 1e-9 * ends[1, radial]] if _is_flat(mesh) else ends[:, polar]
+    )
+    return Cubes(ends[1, radial], shells, units, side, low, high, heights)
+
+
+def curved_voxels(
+    field: Field,
+    length_units: str,
+    side: int | None,
+    corners: Sequence[Floats | None],
+    allow_gaps: bool,
+    edges: str | None,
+) -> Described:
+    mesh = field.mesh
+    cubes = cubes_around(mesh, np.array([mesh.left, mesh.right]), length_units, side, corners)
+    grids, slack = _grids([field], cubes, allow_gaps)
+    voxels = Resampled(grids, cubes, edges, slack)
+    voxels.warn_of_small_shells()
+    return Described(LazyArray(cubes.shape, np.dtype(np.float64), voxels.__getitem__), axes=cubes.axes)
+
+
+def curved_leaves(fields: Sequence[Field], cubes: Cubes, allow_gaps: bool, edges: str | None) -> CurvedLeaves:
+    grids, slack = _grids(fields, cubes, allow_gaps)
+    return CurvedLeaves(grids, cubes, edges, [field.is_per_volume for field in fields], slack)

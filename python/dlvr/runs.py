@@ -1,0 +1,301 @@
+"""Loads the outputs of a simulation as refined datasets, one for each field, on all cores."""
+
+from __future__ import annotations
+
+import contextlib
+import gc
+import itertools
+import logging
+import math
+import os
+import re
+import sys
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, fields
+from functools import partial
+from typing import Any
+
+import numpy as np
+from tqdm.auto import tqdm
+
+from .errors import BadVolume
+from .following import follow_outputs
+from .frame import Json
+from .gateways import Gateways
+from .leaves import LeafSnapshot
+from .processes import in_processes, usable_cores
+from .readers.outputs import listed
+from .readers.yt_run import Header, Output, Reading
+from .series import as_stated, as_volumes, describe, describe_appended, require_chosen_grid_fits
+from .tiers import Tiers, block_shape, shared_zeros
+from .tree import Tree
+from .upload import Progress, Upload, find_dataset, make_room, understood
+from .volume import Volume
+
+_DESCRIPTION_KEYS = "block", "beside", "field", "time_units", "times"
+_LEAST_SENDERS = 4  # A timestep's calls mostly wait for the holders' disks.
+_SHARE_OF_MEMORY = 0.5
+_PROCESS_BYTES = 500 << 20  # For yt and its index.
+_BAR = "{desc}: {percentage:3.0f}%|{bar}| {n:.1f} of {total} outputs [{elapsed}<{remaining}]"
+
+
+def _names(name: str, arrays: Sequence[Any]) -> list[str]:
+    words = (it.split("/", 1)[-1] if isinstance(it, str) else getattr(it, "name", it)[-1] for it in arrays)
+    names = [f"{name}_{re.sub(r'[^A-Za-z0-9._-]+', '_', word).strip('_')}" for word in words]
+    if len(set(names)) < len(names):
+        raise BadVolume(f"two of the arrays would have the same name among {names}. Load them one at a time.")
+    return names if len(names) > 1 else [name]
+
+
+def _reading(arrays: Any, options: dict[str, Any]) -> Reading:
+    """Takes its own out of the `options`."""
+    arrays = arrays if isinstance(arrays, list) else [arrays]
+    if len(arrays) != 1 and (not arrays or options.keys() & {"field", "scale", "offset"}):
+        raise BadVolume("name at least one array, and only one with --field, --scale or --offset")
+    units = options.pop("units", [None] * len(arrays))
+    if len(units := [units] if isinstance(units, str) else units) != len(arrays):
+        raise BadVolume(f"give units for each of the {len(arrays)} arrays. An empty one keeps its array's own.")
+    if options.keys() & {"scale", "offset"} and units[0]:  # Then they are what the scale leads to.
+        options["units"], units = units[0], [None]
+    own = {key.name: options.pop(key.name) for key in fields(Reading)[2:] if key.name in options}
+    if strays := options.keys() - {"units", *_DESCRIPTION_KEYS}:
+        raise BadVolume(f"the outputs of a simulation code are loaded without {', '.join(sorted(strays))}")
+    return Reading(arrays, units, **own)
+
+
+@contextlib.contextmanager
+def _quiet_yt() -> Iterator[None]:
+    try:
+        import yt
+    except ImportError as error:
+        raise BadVolume(
+            f"reading the outputs of simulation codes needs yt ({error}). `{sys.executable} -m pip install yt` adds "
+            "it, as does the system's python3-yt."
+        ) from error
+    level = yt.mylog.level
+    yt.mylog.setLevel(max(level, logging.ERROR))
+    try:
+        yield
+    finally:
+        yt.mylog.setLevel(level)
+
+
+def ingest(
+    gateways: Gateways,
+    name: str,
+    outputs: Any,
+    arrays: Any,
+    *,
+    append: bool = False,
+    follow: bool | float = False,
+    part: tuple[int, int] = (0, 1),
+    threads: int | None = None,
+    progress: bool | Progress = True,
+    compare_all: bool = True,
+    **options: Any,
+) -> list[Json]:
+    """See Client.ingest."""
+    reading = _reading(arrays, options := {key: value for key, value in options.items() if value is not None})
+    if not 0 <= part[0] < part[1] or (threads is not None and threads < 1):
+        raise BadVolume("a part is I of N, with I from 0 to N - 1, and there is at least one thread")
+    if follow and (part[1] > 1 or "times" in options):
+        raise BadVolume("--follow takes neither --part nor --times")
+    run = _Run(
+        gateways, _names(name, reading.arrays), reading, options, part, threads or usable_cores(), progress, compare_all
+    )
+    with _quiet_yt():
+        if follow:
+            follow_outputs(outputs, partial(run.load, may_append=append), math.inf if follow is True else follow)
+        else:
+            run.load(listed(outputs), may_append=append)
+    return [dataset for dataset in run.find_datasets() if dataset]
+
+
+@dataclass
+class _Step:
+    output: Any
+    header: Header
+    share: tuple[int, int, int]  # This writer has its leaves from a/n up to b/n.
+    volumes: list[Volume]
+
+    def leaves_of(self, tree: Tree) -> range:
+        return range(*(len(tree) * end // self.share[2] for end in self.share[:2]))
+
+
+@dataclass
+class _Run:
+    gateways: Gateways
+    names: list[str]
+    reading: Reading
+    stated: Json
+    part: tuple[int, int]
+    cores: int
+    progress: bool | Progress
+    compare_all: bool
+    has_begun: bool = False
+
+    def find_datasets(self) -> list[Json | None]:
+        return [find_dataset(self.gateways, name, may_be_new=True) for name in self.names]
+
+    def load(self, outputs: Sequence[Any], may_append: bool) -> None:
+        """The last output is read first. It chooses the block, and shows most mistakes before a dataset is made."""
+        if not outputs:
+            raise BadVolume("there is no output to load")
+        known = self.find_datasets()
+        headers = in_processes(partial(Header.of, reading=self.reading), outputs, self.cores)
+        order = np.argsort([header.time for header in headers], kind="stable")
+        headers, outputs = [headers[n] for n in order], [outputs[n] for n in order]
+        for earlier, later in itertools.pairwise(headers):
+            if earlier.time == later.time and "times" not in self.stated:
+                raise BadVolume(f"{earlier.name} and {later.name} both state the time {later.time:g}. Leave one out.")
+        last = Output(outputs[-1], headers[-1], self.reading)
+        last.share_grid_with(headers, known[0])
+        host = known[0] or (
+            "beside" in self.stated and find_dataset(self.gateways, self.stated["beside"], may_be_new=False)
+        )
+        tree = last.tree(host["block"] if host else self.stated.get("block"))
+        steps = self._steps(outputs, headers, last, tree.block)
+        repeated = self._count_repeated(steps, known, may_append or self.has_begun)
+
+        with _Bar(", ".join(self.names), len(steps), self.progress) as bar:
+            saver = _Saver(self, last, tree, steps, bar)
+            # A dataset never shrinks, so the timesteps that it has are compared before any is added.
+            for numbers in range(repeated), range(repeated, len(steps)):
+                if numbers:
+                    saver.save(numbers, self._make_room([steps[number] for number in numbers], bar))
+
+    def _steps(self, outputs: Sequence[Any], headers: Sequence[Header], last: Output, block: int) -> list[_Step]:
+        by_field = zip(*(last.volumes(block, header) for header in headers), strict=True)
+        series = [as_volumes(volumes, self.stated) for volumes in by_field]
+        if len(self.stated.get("times", headers)) != len(headers):
+            raise BadVolume(f"give a time for each of the {len(headers)} outputs")
+        (index, parts), steps = self.part, []
+        for number, (output, header, *volumes) in enumerate(zip(outputs, headers, *series, strict=True)):
+            low, high = (min(max(end * len(outputs) - number * parts, 0), parts) for end in (index, index + 1))
+            if "times" in self.stated:
+                volumes = [
+                    volume.dated(self.stated["times"][number], self.stated.get("time_units", "")) for volume in volumes
+                ]
+            steps.append(_Step(output, header, (low, high, parts), volumes))
+        return steps
+
+    def _stated_for(self, field: int) -> Json:
+        beside = {"beside": self.names[0]} if field else {}
+        return beside | {key: value for key, value in self.stated.items() if key != "times"}
+
+    def _count_repeated(self, steps: Sequence[_Step], known: Sequence[Json | None], may_append: bool) -> int:
+        count = 0
+        for field, dataset in enumerate(known):
+            if not dataset:
+                continue
+            volumes = [step.volumes[field] for step in steps]
+            require_chosen_grid_fits(volumes[0], describe_appended(volumes, None, self._stated_for(field)), dataset)
+            # Like the gateway, it allows a time to be one bit off.
+            times = {math.nextafter(time, way) for time in dataset["times"] for way in (-math.inf, time, math.inf)}
+            own = len(list(itertools.takewhile(times.__contains__, (volume.time for volume in volumes))))
+            if not (own or may_append):
+                raise BadVolume(
+                    f"{dataset['name']} exists, and has no timestep at the time of {volumes[0].name}. To add to it, "
+                    "give --append (append=True). Otherwise choose another name."
+                )
+            count = max(count, own)
+        return count
+
+    def _make_room(self, steps: Sequence[_Step], bar: _Bar) -> list[Json]:
+        datasets = []
+        for field, (name, known) in enumerate(zip(self.names, self.find_datasets(), strict=True)):
+            volumes, stated = [step.volumes[field] for step in steps], self._stated_for(field)
+            new = None if known else as_stated(describe(name, volumes, 0, stated), stated)
+            datasets.append(dataset := make_room(self.gateways, describe_appended(volumes, None, stated), new, name))
+            if not self.has_begun:
+                bar.say(understood(dataset, volumes[0], range(first := dataset["first_timestep"], first + len(steps))))
+        self.has_begun = True
+        return datasets
+
+
+class _Saver:
+    """Reads outputs and sends them, as many at once as the cores and the memory allow."""
+
+    def __init__(self, run: _Run, last: Output, tree: Tree, steps: Sequence[_Step], bar: _Bar) -> None:
+        self._run, self._last, self._steps, self._bar = run, last, steps, bar
+        leaves = steps[-1].leaves_of(tree)
+        self._last_fields = last.read(tree, leaves, run.cores) if leaves else None
+        each = _PROCESS_BYTES + len(tree.node_tiers) * math.prod(block_shape(tree)) * (4 * len(run.names) + 3)
+        memory = _SHARE_OF_MEMORY * os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
+        self._most_at_once = max(min(run.cores, int(memory / each)), 1)
+
+    def save(self, numbers: range, datasets: Sequence[Json]) -> None:
+        run = self._run
+
+        def is_ready(number: int, datasets: Sequence[Json]) -> bool:
+            return all(it["first_timestep"] + number - numbers[0] in it["ready"] for it in datasets)
+
+        own = [number for number in numbers if self._steps[number].share[0] < self._steps[number].share[1]]
+        own = [number for number in own if run.compare_all or number == own[-1] or not is_ready(number, datasets)]
+        self._bar.done[np.setdiff1d(numbers, own)] = 1
+        at_once = min(self._most_at_once, max(len(own), 1))
+        cores = -(-run.cores // at_once)
+
+        def save_one(number: int) -> None:
+            timesteps = [dataset["first_timestep"] + number - numbers[0] for dataset in datasets]
+            self._send(number, *self._read(number, datasets[0]["block"], cores), datasets, timesteps, cores)
+            gc.collect()  # yt's datasets are cycles.
+
+        in_processes(save_one, own, at_once, self._bar.show)
+
+    def _read(self, number: int, block: int, cores: int) -> tuple[Sequence[Tiers], range]:
+        step = self._steps[number]
+        if step is self._steps[-1] and self._last_fields and self._last_fields[0].tree.block == block:
+            return self._last_fields, step.leaves_of(self._last_fields[0].tree)
+        output = Output(step.output, step.header, self._run.reading, self._last.cubes)
+        for ours, theirs in zip(output.volumes(block), self._last.volumes(block), strict=True):
+            if (ours.field, ours.units, ours.shape) != (theirs.field, theirs.units, theirs.shape):
+                raise BadVolume(f"{ours.name} and {theirs.name} differ in the field, units or shape of {ours.field}")
+        tree = output.tree(block)
+        return (output.read(tree, leaves, cores) if (leaves := step.leaves_of(tree)) else []), leaves
+
+    def _send(
+        self,
+        number: int,
+        fields: Sequence[Tiers],
+        leaves: range,
+        datasets: Sequence[Json],
+        timesteps: Sequence[int],
+        cores: int,
+    ) -> None:
+        saved = [0] * len(fields)
+
+        def send(field: int) -> None:
+            def count(blocks: int, total: int) -> None:
+                saved[field] = blocks
+                self._bar.done[number] = (1 + sum(saved) / (total * len(fields))) / 2 * 0.99
+
+            snapshot = LeafSnapshot(self._steps[number].volumes[field], fields[field], leaves)
+            Upload(self._run.gateways, datasets[field], count).run({timesteps[field]: snapshot}, self._run.compare_all)
+
+        with ThreadPoolExecutor(max(cores, _LEAST_SENDERS)) as pool:
+            list(pool.map(send, range(len(fields))))
+        self._bar.done[number] = 1
+
+
+class _Bar(contextlib.AbstractContextManager["_Bar"]):
+    """Any process may say in `done` how much of an output is."""
+
+    def __init__(self, name: str, outputs: int, progress: bool | Progress) -> None:
+        self.done, self._progress = shared_zeros((outputs,), float), progress
+        self._bar = tqdm(desc=name, total=outputs, bar_format=_BAR, disable=progress is not True, smoothing=0)
+
+    def say(self, line: str) -> None:
+        if self._progress is True:
+            self._bar.write(line, sys.stderr)
+
+    def show(self) -> None:
+        if (done := float(self.done.sum())) > self._bar.n:
+            self._bar.update(done - self._bar.n)
+        if callable(self._progress):
+            self._progress(np.count_nonzero(self.done == 1), len(self.done))
+
+    def __exit__(self, *exception: object) -> None:
+        self.show()
+        self._bar.close()
