@@ -236,6 +236,25 @@ paths:
                   unchecked: {type: array, items: {type: integer}}
                   recovering: {type: boolean, description: More may turn out to be saved.}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets/{name}/timesteps/{timestep}/leaves:
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - $ref: "#/components/parameters/timestep"
+      - $ref: "#/components/parameters/dataset_id"
+    get:
+      summary: The timestep's tree, whose leaves are its blocks
+      responses:
+        "200":
+          description: A uniform dataset's has no splits. A refined timestep that has none yet is a 404.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Tree"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    put:
+      summary: Save a refined timestep's tree, before any of its blocks (write rights)
+      description: The same tree again is harmless, and another is a 409.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Tree"}}}
+      responses: *done
   /v1/datasets/{name}/timesteps/{timestep}/histogram:
     get:
       summary: A ready timestep's distribution of values
@@ -333,7 +352,7 @@ paths:
         - *crc32
       requestBody:
         required: true
-        description: As for one block, with one margin around the whole box.
+        description: As for one block, with one margin around the whole box. A refined dataset takes the run of ids from `block` to `last` instead, one leaf after another, each with its own margin.
         content: {application/octet-stream: {}}
       responses: *done
   /v1/datasets/{name}/timesteps/{timestep}/blocks/{block}/holders:
@@ -826,6 +845,7 @@ components:
         field: {type: string}
         units: {type: string}
         length_units: {type: string}
+        refined: {type: boolean, description: 'Each timestep has a tree of its own, and `shape` and `spacing` are those of tier 0. An answer leaves it out if it is false.'}
         periodic:
           description: The axes along which the volume repeats. An answer leaves it out if there are none.
           enum: ["", x, y, z, xy, xz, yz, xyz]
@@ -851,6 +871,11 @@ components:
         id: {type: string, readOnly: true}
         ready: {type: array, items: {type: integer}, readOnly: true}
         recovering: {type: boolean, readOnly: true, description: More timesteps may turn out to be ready.}
+    Tree:
+      type: object
+      required: [split]
+      properties:
+        split: {type: string, pattern: "^[01]+$", description: 'A digit for each block, depth first, which is 1 if it is split. At most 262,144 are leaves.'}
     Histogram:
       type: object
       properties:

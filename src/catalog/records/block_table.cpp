@@ -29,13 +29,19 @@ Replicas filled(Replicas replicas) {
 
 }  // namespace
 
-BlockTable::BlockTable(const TimestepKey& key, const Geometry& geometry, int cluster_edge)
+BlockTable::BlockTable(const TimestepKey& key, const BlockTree& tree, int cluster_edge)
     : key_(key),
-      geometry_(geometry),
+      tree_(tree),
       cluster_edge_(cluster_edge),
-      fingerprints_(std::make_shared<Paged<Fingerprint>>(geometry.block_count())),
-      replicas_(std::make_shared<Paged<Replicas>>(geometry.block_count())),
-      hashes_(std::make_shared<Paged<VoxelHash>>(geometry.block_count())) {}
+      fingerprints_(std::make_shared<Paged<Fingerprint>>(tree.leaf_count())),
+      replicas_(std::make_shared<Paged<Replicas>>(tree.leaf_count())),
+      hashes_(std::make_shared<Paged<VoxelHash>>(tree.leaf_count())) {}
+
+BlockTable BlockTable::without_tree(const TimestepKey& key, const Geometry& geometry) {
+  BlockTable table(key, geometry, 1);
+  table.has_tree_ = false;
+  return table;
+}
 
 std::shared_ptr<const std::vector<Replicas>> BlockTable::shared_replicas() const {
   if (without_vacancies_) return without_vacancies_;
@@ -45,7 +51,7 @@ std::shared_ptr<const std::vector<Replicas>> BlockTable::shared_replicas() const
 bool BlockTable::has_seams(Margins margins) const {
   SeamSums all;
   for (const auto& [number, seams] : *page_seams_) all += seams;
-  return shows_seams(geometry_, all, margins);
+  return shows_seams(tree_, all, margins);
 }
 
 std::vector<uint32_t> BlockTable::unsummed_pages() const {

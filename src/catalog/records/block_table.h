@@ -9,6 +9,7 @@
 #include "catalog/records/etcd_json.h"
 #include "catalog/records/page.h"
 #include "catalog/records/paged.h"
+#include "common/protocol/tree_wire.h"
 
 namespace dlvr {
 
@@ -16,10 +17,15 @@ namespace dlvr {
 // It takes memory only for the pages that have a saved block.
 class BlockTable {
  public:
-  BlockTable(const TimestepKey& key, const Geometry& geometry, int cluster_edge);
+  BlockTable(const TimestepKey& key, const BlockTree& tree, int cluster_edge);
+  // Of a refined timestep whose tree is not on record. Nothing of it is saved, and it shows the blocks of tier 0.
+  static BlockTable without_tree(const TimestepKey& key, const Geometry& geometry);
 
   const TimestepKey& key() const { return key_; }
-  const Geometry& geometry() const { return geometry_; }
+  bool has_tree() const { return has_tree_; }
+  const BlockTree& tree() const { return tree_; }
+  const Geometry& geometry() const { return tree_.geometry(); }  // Of tier 0.
+  BlockId block_count() const { return tree_.leaf_count(); }
   int cluster_edge() const { return cluster_edge_; }
 
   const Paged<Fingerprint>& fingerprints() const { return *fingerprints_; }
@@ -66,7 +72,8 @@ class BlockTable {
   using PageRevisions = boost::container::flat_map<uint32_t, Revision>;
 
   TimestepKey key_;
-  Geometry geometry_;
+  BlockTree tree_;
+  bool has_tree_ = true;
   int cluster_edge_;
   std::shared_ptr<Paged<Fingerprint>> fingerprints_;
   std::shared_ptr<Paged<Replicas>> replicas_;

@@ -211,9 +211,11 @@ Async<bool> BlockWriter::try_commit(const DatasetEntry& dataset, TimestepKey tim
   std::vector<size_t> to_pack;
   for (const std::string& key : {keys::kDatasets + dataset.description.name, keys::kFence, keys::kRecovering})
     txn.unchanged.emplace_back(key, found[key].revision);
+  const BlockTable table = catalog_.replica().block_table(dataset, timestep.timestep);
+  if (!table.has_tree()) throw no_such_dataset(dataset.description.name);  // Whoever asks has seen the tree.
   const auto stored_page = [&](uint32_t number) {
     return ReplicasPage::decode(found[keys::of(keys::kReplicas, keys::Page{timestep, number})].value,
-                                page_size(dataset.description.geometry.block_count(), number));
+                                page_size(table.block_count(), number));
   };
   Drafts drafts;
   for (const auto& [number, has_saves] : needs_summaries(pages))

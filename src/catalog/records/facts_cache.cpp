@@ -29,16 +29,16 @@ constexpr size_t kLeastTimedBytes = 64 << 10, kTimingsKept = 4;
 
 Fault deleted() { return {FaultKind::not_found, "no_such_dataset", "dataset: it has just been deleted"}; }
 
-size_t bytes_of(const Geometry& geometry) { return geometry.block_count() * (sizeof(Summary) + sizeof(Fingerprint)); }
+size_t bytes_of(const BlockTree& tree) { return tree.leaf_count() * (sizeof(Summary) + sizeof(Fingerprint)); }
 
 // A recovery can take a dataset off the record and put it back otherwise, between two editions that a gateway sees.
 bool are_of(const TimestepFacts& facts, const BlockTable& block_table) {
-  return facts.content == block_table.content() && facts.geometry == block_table.geometry();
+  return facts.content == block_table.content() && facts.tree == block_table.tree();
 }
 
 }  // namespace
 
-size_t FactsCache::Entry::bytes() const { return bytes_of(facts->geometry) + facts->ranker.kept_bytes(); }
+size_t FactsCache::Entry::bytes() const { return bytes_of(facts->tree) + facts->ranker.kept_bytes(); }
 
 FactsCache::FactsCache(asio::io_context& loop, asio::thread_pool& workers, Catalog& catalog, const Room& room)
     : workers_(workers),
@@ -72,12 +72,12 @@ Async<FactsCache::Facts> FactsCache::load(BlockTable block_table) {
   const std::function fetch = [&]() -> Async<> {
     std::vector<Summary> summaries = co_await read(block_table);
     const auto build = [&]() -> Facts {
-      return std::make_shared<TimestepFacts>(key, block_table.geometry(), block_table.fingerprints().whole(),
+      return std::make_shared<TimestepFacts>(key, block_table.tree(), block_table.fingerprints().whole(),
                                              std::move(summaries));
     };
     Facts facts = co_await run_on(workers_, build);
     if (!catalog_.directory().find(key.dataset)) throw deleted();
-    make_room(bytes_of(facts->geometry));
+    make_room(bytes_of(facts->tree));
     entries_[key].facts = std::move(facts);
     chores_changed_.notify_all();
   };
@@ -100,7 +100,7 @@ bool FactsCache::has_room_for(const BlockTable& block_table) const {
 }
 
 size_t FactsCache::missing_bytes(const BlockTable& block_table) const {
-  return is_in_memory(block_table) || files_.has(block_table) ? 0 : bytes_of(block_table.geometry());
+  return is_in_memory(block_table) || files_.has(block_table) ? 0 : bytes_of(block_table.tree());
 }
 
 Duration FactsCache::time_to_read(size_t bytes) const {
@@ -124,7 +124,7 @@ Async<std::vector<Summary>> FactsCache::read(BlockTable block_table) {
 
 Async<std::vector<Summary>> FactsCache::read_catalog(BlockTable block_table) {
   const Time began = Clock::now();
-  const BlockId blocks = block_table.geometry().block_count();
+  const BlockId blocks = block_table.block_count();
   const auto allocate = [blocks] { return std::vector<Summary>(blocks); };  // Fresh memory is slow to touch.
   std::vector<Summary> summaries = co_await run_on(workers_, allocate);
   const std::function read_part = [&](size_t part) -> Async<> {
@@ -143,7 +143,7 @@ Async<std::vector<Summary>> FactsCache::read_catalog(BlockTable block_table) {
     co_await run_on(workers_, unpack);
   };
   co_await for_each_index((page_count(blocks) + kPagesPerRead - 1) / kPagesPerRead, kReadsAtOnce, read_part);
-  if (const size_t bytes = bytes_of(block_table.geometry()); bytes >= kLeastTimedBytes)
+  if (const size_t bytes = bytes_of(block_table.tree()); bytes >= kLeastTimedBytes)
     timings_.push_back({bytes, Clock::now() - began});
   if (timings_.size() > kTimingsKept) timings_.pop_front();
   co_return summaries;
@@ -170,7 +170,7 @@ Async<> FactsCache::read_ahead() {
   while (true) {
     const size_t room = free_bytes();
     const BlockTable* next =
-        next_where([&](const BlockTable& table) { return bytes_of(table.geometry()) <= room && !is_in_memory(table); });
+        next_where([&](const BlockTable& table) { return bytes_of(table.tree()) <= room && !is_in_memory(table); });
     if (next == nullptr) {
       co_await catalog_.changed().wait();
       continue;

@@ -24,7 +24,8 @@ std::span<const DatasetId> Families::members_with(DatasetId dataset) const {
 }
 
 const BlockTable* Families::lead_of(const TimestepKey& key, const Replica& replica) const {
-  const std::vector<const BlockTable*> tables = tables_with(key, std::bind_front(&Replica::find, &replica));
+  const std::vector<const BlockTable*> tables =
+      tables_with(key, replica.digest_of(key), std::bind_front(&Replica::find, &replica));
   return tables.empty() || tables.front()->key() == key ? nullptr : tables.front();
 }
 

@@ -17,12 +17,14 @@ class Families {
   std::span<const DatasetId> members_with(DatasetId dataset) const;
 
   // The family's tables of this timestep. The first is the lead, whose holders the others follow: the first member
-  // with the most saved blocks. `find` gives a key's table, or null.
+  // with the most saved blocks. Those whose trees have another digest are left out. `find` gives a key's table, or
+  // null.
   template <class Find>
-  std::vector<const BlockTable*> tables_with(const TimestepKey& key, Find find) const {
+  std::vector<const BlockTable*> tables_with(const TimestepKey& key, uint64_t tree, Find find) const {
     std::vector<const BlockTable*> tables;
     for (const DatasetId member : members_with(key.dataset)) {
-      if (const BlockTable* table = find(TimestepKey{member, key.timestep})) tables.push_back(table);
+      const BlockTable* table = find(TimestepKey{member, key.timestep});
+      if (table && table->tree().digest() == tree) tables.push_back(table);
     }
     std::ranges::stable_sort(tables, std::greater(), &BlockTable::saved_count);
     return tables;

@@ -23,6 +23,11 @@ std::optional<DatasetId> parse_dataset(const std::string& table, const std::stri
   return dataset;
 }
 
+std::optional<TimestepKey> parse_timestep(const std::string& table, const std::string& key) {
+  const std::optional<Page> page = key.ends_with('/') ? parse_page(table, key + '0') : std::nullopt;
+  return page ? std::optional(page->of) : std::nullopt;
+}
+
 std::optional<Page> parse_page(const std::string& table, const std::string& key) {
   if (!key.starts_with(table)) return std::nullopt;
   std::string_view rest = std::string_view(key).substr(table.size());

@@ -75,6 +75,7 @@ inline const std::string kUnsure = kDirectory + "unsure", kForgetful = kDirector
 inline const std::string kUnheard = kDirectory + "unheard";  // record::Unheard
 
 // Each of these is followed by "DATASET/TIMESTEP/", and the first two by a page's number.
+// Without a number, the first is the record::Tree of a refined timestep, which is thus read before its pages.
 inline const std::string kReplicas = kLive + "homes/";             // record::HomesPage
 inline const std::string kSummaries = "dlvr/1/stored/summaries/";  // The bytes of each block's Summary.
 inline const std::string kLayouts = "dlvr/1/stored/layout/";       // record::Layout
@@ -102,6 +103,8 @@ std::string of(const std::string& table, const TimestepKey& timestep);
 std::string of(const std::string& table, const Page& page);
 
 std::optional<DatasetId> parse_dataset(const std::string& table, const std::string& key);
+// Only if nothing follows it.
+std::optional<TimestepKey> parse_timestep(const std::string& table, const std::string& key);
 std::optional<Page> parse_page(const std::string& table, const std::string& key);
 
 }  // namespace dlvr::keys

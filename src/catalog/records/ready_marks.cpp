@@ -50,7 +50,7 @@ Async<> raise_ready_marks(Catalog& catalog) {
   std::vector<std::pair<DatasetPtr, uint32_t>> large;
   for (const auto& [name, dataset] : catalog.directory().datasets) {
     const uint64_t count = count_first_ready(catalog.replica(), dataset->id);
-    if (count * page_count(dataset->description.geometry.block_count()) >= kFewestMarkedPages)
+    if (count * page_count(catalog.replica().block_table(*dataset, 0).block_count()) >= kFewestMarkedPages)
       large.emplace_back(dataset, count);
   }
   for (const auto& [dataset, count] : large) {

@@ -20,7 +20,8 @@ Record parsed(const KeyValue& entry) {
 
 DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
   const auto record = parsed<record::Dataset>(entry);
-  if (record.cluster_edge() < 1) throw damaged_record("dataset " + name);
+  const int cluster_edge = std::max(record.cluster_edge(), record.refined_cluster_edge());
+  if (cluster_edge < 1) throw damaged_record("dataset " + name);
   Dataset description{name,
                       from_wire(record.geometry()),
                       record.timesteps(),
@@ -29,6 +30,7 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
                       {record.times().begin(), record.times().end()},
                       record.length_units(),
                       record.time_units()};
+  description.refined = record.refined_cluster_edge() > 0;
   description.periodic = record.periodic();
   description.beside = record.beside();
   description.expression = record.expression();
@@ -43,8 +45,8 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
     description.conversion->axes = how.axes();
     description.conversion->fills.emplace(how.fills().begin(), how.fills().end());
   }
-  return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), record.cluster_edge(),
-                                                     entry.value, record.appended(), entry.created, record.family(),
+  return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), cluster_edge, entry.value,
+                                                     record.appended(), entry.created, record.family(),
                                                      from_wire(record.edits()), record.epoch()});
 }
 
@@ -132,7 +134,8 @@ std::string DatasetEntry::encode() const {
   record.set_epoch(epoch);
   if (edits > 0) record.mutable_edits()->add_counts(edits);
   record.set_appended(appended);
-  record.set_cluster_edge(cluster_edge);
+  record.set_cluster_edge(description.refined ? 0 : cluster_edge);
+  record.set_refined_cluster_edge(description.refined ? cluster_edge : 0);
   return record.SerializeAsString();
 }
 
@@ -247,6 +250,26 @@ Revision Directory::last_change_of(const std::string& key) const {
   return found == changed.end() ? last_removal : found->second;
 }
 
+RecordedTree RecordedTree::decode(const Geometry& geometry, const std::string& bytes) {
+  record::Tree record;
+  parse_record(bytes, record);
+  wire::Geometry message = to_wire(geometry);
+  message.set_splits(record.splits());
+  try {
+    if (record.cluster_edge() >= 1) return {tree_from_wire(message), record.cluster_edge()};
+  } catch (const Fault& fault) {
+    throw damaged_record(fault.what());
+  }
+  throw damaged_record("a tree");
+}
+
+std::string RecordedTree::encode() const {
+  record::Tree record;
+  record.set_splits(std::string(tree.packed()));
+  record.set_cluster_edge(cluster_edge);
+  return record.SerializeAsString();
+}
+
 std::vector<BlockTable> Replica::all_block_tables() const {
   std::vector<BlockTable> all;
   all.reserve(block_tables_.size());
@@ -271,7 +294,16 @@ std::vector<uint32_t> Replica::ready_timesteps(DatasetId dataset) const {
 BlockTable Replica::block_table(const DatasetEntry& dataset, uint32_t timestep) const {
   const TimestepKey key{dataset.id, timestep};
   const BlockTable* known = find(key);
-  return known != nullptr ? *known : BlockTable(key, dataset.description.geometry, dataset.cluster_edge);
+  if (known != nullptr) return *known;
+  if (!dataset.description.refined) return {key, dataset.description.geometry, dataset.cluster_edge};
+  const auto recorded = trees_.find(key);
+  if (recorded == trees_.end()) return BlockTable::without_tree(key, dataset.description.geometry);
+  return {key, recorded->second.tree, recorded->second.cluster_edge};
+}
+
+uint64_t Replica::digest_of(const TimestepKey& key) const {
+  const auto recorded = trees_.find(key);
+  return recorded == trees_.end() ? 0 : recorded->second.tree.digest();
 }
 
 void Replica::reset(const std::vector<KeyValue>& records, Revision revision) {
@@ -283,6 +315,8 @@ void Replica::reset(const std::vector<KeyValue>& records, Revision revision) {
     if (block_table.has_merged()) remembered_.emplace(key, block_table);
     block_table.forget_revisions();
   }
+  for (const auto& [key, tree] : trees_) remembered_trees_.insert(key);
+  early_pages_.clear();
   revision_ = revision;
   loaded_early_.clear();
   forget_revoked();
@@ -321,6 +355,7 @@ bool Replica::confirm_remembered(const TimestepKey& first, const TimestepKey& la
   const auto begin = remembered_.lower_bound(first), end = remembered_.upper_bound(last);
   const auto is_continued = [&](const auto& entry) { return block_tables_.at(entry.first).continues(entry.second); };
   if (!std::all_of(begin, end, is_continued)) return false;
+  if (remembered_trees_.lower_bound(first) != remembered_trees_.upper_bound(last)) return false;
   remembered_.erase(begin, end);
   return true;
 }
@@ -365,12 +400,28 @@ bool Replica::follow(const std::vector<KeyValue>& changes) {
   return true;
 }
 
+void Replica::merge_tree(const TimestepKey& key, const std::string& bytes) {
+  const DatasetPtr dataset = directory_.find(key.dataset);
+  if (!dataset) return;
+  const RecordedTree recorded = RecordedTree::decode(dataset->description.geometry, bytes);
+  // Another tree is of a catalog that has gone back, which the loading then finds.
+  if (trees_.try_emplace(key, recorded).first->second.tree == recorded.tree) remembered_trees_.erase(key);
+  while (const auto early = early_pages_.extract(key)) merge_page(early.mapped());
+}
+
 void Replica::merge_page(const KeyValue& page) {
+  if (const auto timestep = keys::parse_timestep(keys::kReplicas, page.key)) return merge_tree(*timestep, page.value);
   const std::optional<keys::Page> place = keys::parse_page(keys::kReplicas, page.key);
   const DatasetPtr dataset = place ? directory_.find(place->of.dataset) : nullptr;
   if (!dataset) return;
-  block_tables_.try_emplace(place->of, place->of, dataset->description.geometry, dataset->cluster_edge)
-      .first->second.merge(place->number, page.value, page.revision);
+  if (dataset->description.refined && !trees_.contains(place->of)) {
+    early_pages_.emplace(place->of, page);
+    return;
+  }
+  auto table = block_tables_.find(place->of);
+  if (table == block_tables_.end())
+    table = block_tables_.emplace(place->of, block_table(*dataset, place->of.timestep)).first;
+  table->second.merge(place->number, page.value, page.revision);
 }
 
 void Replica::learn(const record::Revocation& revocation) {
@@ -394,7 +445,11 @@ void Replica::forget_revoked() {
 }
 
 void Replica::forget_deleted() {
-  std::erase_if(block_tables_, [&](const auto& entry) { return !directory_.find(entry.first.dataset); });
+  const auto is_gone = [&](const auto& entry) { return !directory_.find(entry.first.dataset); };
+  std::erase_if(block_tables_, is_gone);
+  std::erase_if(trees_, is_gone);
+  std::erase_if(early_pages_, is_gone);
+  std::erase_if(remembered_trees_, [&](const TimestepKey& key) { return !trees_.contains(key); });
   std::erase_if(remembered_, [&](const auto& entry) { return !block_tables_.contains(entry.first); });
   std::erase_if(unloaded_, [&](DatasetId id) { return !directory_.find(id); });
 }

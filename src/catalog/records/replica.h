@@ -76,6 +76,15 @@ struct Directory {
   Revision tokens_void_revision = 0;
 };
 
+// Of one timestep of a refined dataset. It never changes.
+struct RecordedTree {
+  static RecordedTree decode(const Geometry& geometry, const std::string& bytes);
+  std::string encode() const;
+
+  BlockTree tree;
+  int cluster_edge = 1;
+};
+
 class Replica {
  public:
   const Directory& directory() const { return directory_; }
@@ -87,6 +96,9 @@ class Replica {
   std::vector<uint32_t> ready_timesteps(DatasetId dataset) const;
   // An empty one if there is none.
   BlockTable block_table(const DatasetEntry& dataset, uint32_t timestep) const;
+  // Some may be lacking until their timesteps are loaded.
+  const std::map<TimestepKey, RecordedTree>& trees() const { return trees_; }
+  uint64_t digest_of(const TimestepKey& key) const;  // Of its tree. 0 if it has none, or no splits.
 
   // Every change up to here has been applied to the directory, and to the loaded block tables.
   Revision revision() const { return revision_; }
@@ -101,7 +113,7 @@ class Replica {
   // Whether a later reading of the directory is no older, keeps every holder's id, every deletion and every
   // revocation, and accounts for every dataset and token. One that does not is of a catalog that has gone back.
   bool is_continued_by(const std::vector<KeyValue>& records) const;
-  // A page of replicas from any revision.
+  // A page of replicas, or a tree, from any revision.
   void merge_page(const KeyValue& page);
 
   // Takes the dataset or token out of the directory, or hides it, ahead of the change that does so.
@@ -111,13 +123,14 @@ class Replica {
   bool is_loaded(DatasetId dataset) const { return !unloaded_.contains(dataset); }
   bool is_loaded(const TimestepKey& key) const { return is_loaded(key.dataset) || loaded_early_.contains(key); }
   const std::set<DatasetId>& unloaded() const { return unloaded_; }
-  // These give false, and mark nothing, if the catalog lacks a block that it had as saved before a reset().
+  // These give false, and mark nothing, if the catalog lacks a block or a tree that it had before a reset().
   [[nodiscard]] bool mark_loaded(DatasetId dataset);
   [[nodiscard]] bool mark_loaded(const TimestepKey& key);
 
  private:
   bool has_gap(const std::vector<KeyValue>& changes) const;
   bool confirm_remembered(const TimestepKey& first, const TimestepKey& last);
+  void merge_tree(const TimestepKey& key, const std::string& bytes);
   void forget_revoked();
   void forget_deleted();
 
@@ -125,6 +138,10 @@ class Replica {
   KeyValue beacon_;
   std::map<TimestepKey, BlockTable> block_tables_;
   std::multimap<TimestepKey, BlockTable> remembered_;  // As they were at each reset(), until they are loaded again.
+  std::map<TimestepKey, RecordedTree> trees_;
+  std::set<TimestepKey> remembered_trees_;  // Likewise.
+  // The watch can bring a page while its tree is still being loaded.
+  std::multimap<TimestepKey, KeyValue> early_pages_;
   std::vector<record::Revocation> revoked_;
   std::set<DatasetId> unloaded_;
   std::set<TimestepKey> loaded_early_;

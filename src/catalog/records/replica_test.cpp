@@ -43,6 +43,52 @@ TEST(Replica, ARecordKeepsThePeriodicAxes) {
   EXPECT_EQ(replica.directory().datasets.at("nova")->description, periodic);
 }
 
+const BlockTree kTree = BlockTree::parse(kNova.geometry, "0100000000");
+
+KeyValue refined_record(Revision revision) {
+  Dataset refined = kNova;
+  refined.refined = true;
+  return {keys::kDatasets + "nova", DatasetEntry{refined, kKey.dataset, 2}.encode(), revision};
+}
+
+KeyValue tree_record(const BlockTree& tree, Revision revision) {
+  return {keys::of(keys::kReplicas, kKey), RecordedTree{tree, 3}.encode(), revision};
+}
+
+TEST(Replica, KeepsAPageThatComesWhileItsTreeIsLoading) {
+  Replica replica;
+  replica.reset({refined_record(2)}, 3);
+  const DatasetPtr dataset = replica.directory().datasets.at("nova");
+  EXPECT_FALSE(replica.block_table(*dataset, kKey.timestep).has_tree());
+  const ReplicasPage page{std::vector<Fingerprint>(9, 1), std::vector<Replicas>(9, {0, 1, 2})};
+  replica.follow({{keys::of(keys::kReplicas, keys::Page{kKey, 0}), page.encode(), 4}});
+  EXPECT_EQ(replica.find(kKey), nullptr);
+  replica.merge_page(tree_record(kTree, 3));
+  const BlockTable table = replica.block_table(*dataset, kKey.timestep);
+  EXPECT_TRUE(table.is_complete());
+  EXPECT_EQ(table.tree(), kTree);
+  EXPECT_EQ(table.cluster_edge(), 3);
+}
+
+TEST(Replica, NoticesACatalogThatHasLostOrChangedATree) {
+  Replica replica;
+  replica.reset({}, 1);
+  replica.follow({refined_record(2), tree_record(kTree, 3)});
+  replica.reset({refined_record(2)}, 4);
+  EXPECT_FALSE(replica.mark_loaded(kKey));
+  replica.merge_page(tree_record(kNova.geometry, 4));
+  EXPECT_FALSE(replica.mark_loaded(kKey.dataset));
+  replica.merge_page(tree_record(kTree, 3));
+  EXPECT_TRUE(replica.mark_loaded(kKey.dataset));
+}
+
+TEST(Replica, ARefinedDatasetHasARecordThatEarlierReleasesRefuse) {
+  record::Dataset record;
+  ASSERT_TRUE(record.ParseFromString(refined_record(2).value));
+  record.clear_refined_cluster_edge();
+  EXPECT_THROW(Directory().apply({keys::kDatasets + "nova", record.SerializeAsString(), 2}), Fault);
+}
+
 TEST(Replica, KeepsARevokedDatasetOutHoweverLateItsRecordComes) {
   Replica replica;
   replica.reset({}, 1);

@@ -22,8 +22,8 @@ struct Header {
 };
 
 uint64_t bytes_on_disk(uint64_t size) { return (size + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes; }
-uint64_t bytes_for(const Geometry& geometry) {
-  return bytes_on_disk(sizeof(Header) + geometry.block_count() * sizeof(Summary));
+uint64_t bytes_for(const BlockTree& tree) {
+  return bytes_on_disk(sizeof(Header) + tree.leaf_count() * sizeof(Summary));
 }
 
 Header read_header(std::istream& file) {
@@ -54,8 +54,7 @@ bool SummaryFiles::has(const BlockTable& block_table) const {
 
 bool SummaryFiles::has_room_for(const BlockTable& block_table) const {
   const auto old = files_.find(block_table.key());
-  const uint64_t after =
-      used_bytes_ + bytes_for(block_table.geometry()) - (old == files_.end() ? 0 : old->second.bytes);
+  const uint64_t after = used_bytes_ + bytes_for(block_table.tree()) - (old == files_.end() ? 0 : old->second.bytes);
   return after <= std::min(limit_bytes_, (used_bytes_ + free_bytes_) / 4) && Clock::now() >= resting_until_;
 }
 
@@ -63,7 +62,7 @@ Async<std::vector<Summary>> SummaryFiles::read(BlockTable block_table) {
   const fs::path path = path_of(block_table.key());
   const uint64_t seal = seal_of(block_table.key(), block_table.content());
   const auto load = [&] {
-    std::vector<Summary> summaries(block_table.geometry().block_count());
+    std::vector<Summary> summaries(block_table.block_count());
     std::ifstream file(path, std::ios::binary);
     const Header header = read_header(file);
     file.read(reinterpret_cast<char*>(summaries.data()), summaries.size() * sizeof(Summary));
@@ -115,7 +114,7 @@ Async<> SummaryFiles::open() {
 }
 
 Async<> SummaryFiles::write(std::shared_ptr<const TimestepFacts> facts) {
-  const File file{seal_of(facts->key, facts->content), bytes_for(facts->geometry)};
+  const File file{seal_of(facts->key, facts->content), bytes_for(facts->tree)};
   const std::function save = [&] {
     const std::span summaries = std::as_bytes(std::span(facts->summaries));
     const Header header{facts->key.dataset, facts->key.timestep, file.seal, checksum(summaries, file.seal)};

@@ -78,6 +78,8 @@ void require_same_fields(const Dataset& dataset, Dataset wanted) {
     clash(fmt::format(R"(periodic: the dataset has "{}", not "{}". State the dataset's, or load under a new name.)",
                       dataset.periodic, wanted.periodic));
   }
+  if (dataset.refined != wanted.refined)
+    clash(dataset.refined ? "refined: the dataset is refined" : "refined: the dataset is uniform");
   if (dataset.inputs != wanted.inputs)
     clash("inputs: it was derived from earlier datasets of those names. Delete it first.");
   for (const auto place : {&Geometry::origin, &Geometry::spacing}) {
@@ -210,7 +212,7 @@ void require_fit_to_join(const Dataset& dataset, Dataset wanted, bool names_unit
 AppendRequest::AppendRequest(Json request) : stated_(std::move(request)) {
   const JsonField field(stated_);
   field.allow_only({"times", "first_timestep", "count", "shape", "block", "origin", "spacing", "field", "units",
-                    "length_units", "time_units", "conversion", "beside", "periodic"});
+                    "length_units", "time_units", "conversion", "beside", "periodic", "refined"});
   const auto times = field.find("times"), first = field.find("first_timestep"), count = field.find("count");
   if (times && (first || count)) times->refuse("cannot be given with first_timestep or count");
   if (first) {

@@ -19,6 +19,7 @@ wire::Geometry to_wire(const Geometry& geometry) {
 
 Geometry from_wire(const wire::Geometry& message) {
   require_wire(message.shape_size() == 3 && message.origin_size() == 3 && message.spacing_size() == 3, "geometry");
+  require_wire(message.splits().empty(), "geometry, with splits");
   Geometry geometry{.block = message.block()};
   std::ranges::copy(message.shape(), geometry.shape.begin());
   std::ranges::copy(message.origin(), geometry.origin.begin());

@@ -46,10 +46,10 @@ void CodedCopy::decode(Level level, Voxels& voxels) const {
   decode_level(voxels.box, checksums_[level], levels_[level], voxels.values);
 }
 
-Voxels verified_level(const Geometry& geometry, const BlockKey& key, Level level, const wire::BlockCopies& answer,
+Voxels verified_level(const BlockTree& tree, const BlockKey& key, Level level, const wire::BlockCopies& answer,
                       std::span<const std::byte> voxels) {
   if (answer.copies().empty()) throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
-  const CodedCopy copy(geometry, IndexBox::of(geometry.block_at(key.block)), answer.copies(0), level, level, voxels);
+  const CodedCopy copy(tree, tree.leaf(key.block), answer.copies(0), level, level, voxels);
   require_wire(fingerprint_of(copy.checksums()) == key.fingerprint, "fingerprint");
   Voxels result;
   copy.decode(level, result);

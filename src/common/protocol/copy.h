@@ -7,6 +7,7 @@
 
 #include "common/base/hash.h"
 #include "common/protocol/storage.pb.h"
+#include "common/protocol/tree_wire.h"
 #include "common/volume/keys.h"
 #include "common/volume/voxels.h"
 
@@ -46,6 +47,10 @@ class CodedCopy {
     take_levels(copy.coded_bytes(), finest, coarsest, voxels);
   }
 
+  CodedCopy(const BlockTree& tree, const TreeBox& box, const wire::BlockCopy& copy, Level finest, Level coarsest,
+            std::span<const std::byte>& voxels)
+      : CodedCopy(tree.geometry(box.tier), tree.blocks_of(box), copy, finest, coarsest, voxels) {}
+
   const LevelChecksums& checksums() const { return checksums_; }
   const LevelBytes& levels() const { return levels_; }
 
@@ -65,7 +70,7 @@ class CodedCopy {
 };
 
 // The answer to a wire::ReadBlocks of one level of one block. Throws a Fault unless it is that block.
-Voxels verified_level(const Geometry& geometry, const BlockKey& key, Level level, const wire::BlockCopies& answer,
+Voxels verified_level(const BlockTree& tree, const BlockKey& key, Level level, const wire::BlockCopies& answer,
                       std::span<const std::byte> voxels);
 
 // The blocks, and the voxels of one level with their border, that a stored item covers.

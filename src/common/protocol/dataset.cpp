@@ -61,4 +61,10 @@ void validate(const Dataset& dataset) {
   require(std::ranges::all_of(dataset.times, [](double time) { return std::isfinite(time); }), "times: must be finite");
 }
 
+void require_uniform(const Dataset& dataset, std::string_view what) {
+  if (!dataset.refined) return;
+  throw Fault(FaultKind::bad_input, "refined_dataset",
+              fmt::format("dataset: \"{}\" is refined, and {} take only uniform datasets", dataset.name, what));
+}
+
 }  // namespace dlvr

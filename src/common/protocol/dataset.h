@@ -27,6 +27,7 @@ struct Dataset {
   std::string periodic;                  // The axes along which the volume repeats, in order, such as "xz".
   DatasetId copied_from = 0;             // If it began as a copy. Only the catalog knows it.
   uint32_t rounded_timesteps = 0;        // So many are of 0.5.0 or earlier, and may have rounded margins. Likewise.
+  bool refined = false;                  // Each timestep has a tree of its own, and `geometry` is that of tier 0.
   bool operator==(const Dataset&) const = default;
 };
 
@@ -43,6 +44,9 @@ constexpr int kMaxInputs = 8, kMaxExpressionBytes = 1000;
 
 // Throws a Fault that names the field.
 void validate(const Dataset& dataset);
+
+// For a call that does not take refined datasets. Throws a bad_input Fault that names it as `what`.
+void require_uniform(const Dataset& dataset, std::string_view what);
 
 // For the names of datasets and users: 1 to 128 letters, digits, '.', '_' or '-', the first a letter or a digit.
 bool is_valid_name(std::string_view name);

@@ -53,9 +53,9 @@ bool has_some_times_of(const Dataset& neighbour, const JsonField& description) {
 
 Dataset dataset_from_json(const std::string& name, const Json& json) {
   const JsonField field(json);
-  field.allow_only({"name", "shape", "block", "timesteps", "origin", "spacing", "field", "units", "length_units",
-                    "time_units", "times", "conversion", "beside", "expression", "inputs", "id", "ready", "recovering",
-                    "periodic"});
+  field.allow_only({"name",   "shape",        "block",      "timesteps",  "origin",     "spacing", "field",
+                    "units",  "length_units", "time_units", "times",      "conversion", "beside",  "expression",
+                    "inputs", "id",           "ready",      "recovering", "periodic",   "refined"});
   if (const auto stated = field.find("name"); stated && stated->text() != name) {
     stated->refuse("must be the name in the URL");
   }
@@ -67,6 +67,7 @@ Dataset dataset_from_json(const std::string& name, const Json& json) {
   if (const auto origin = field.find("origin")) dataset.geometry.origin = origin->vec3();
   if (const auto spacing = field.find("spacing")) dataset.geometry.spacing = spacing->vec3();
   if (const auto periodic = field.find("periodic")) dataset.periodic = some_axes(*periodic);
+  if (const auto refined = field.find("refined")) dataset.refined = refined->boolean();
   if (const auto measured = field.find("field")) dataset.field = measured->text();
   if (const auto units = field.find("units")) dataset.units = units->text();
   if (const auto units = field.find("length_units")) dataset.length_units = units->text();
@@ -93,6 +94,7 @@ Json completed_from(Dataset neighbour, Json description) {
   std::vector keys{"shape", "block", "origin", "spacing", "length_units"};
   // One with an id is a gateway's answer, which leaves out only what the dataset lacks.
   if (!neighbour.periodic.empty() && !description.contains("id")) keys.push_back("periodic");
+  if (neighbour.refined && !description.contains("id")) keys.push_back("refined");
   if (takes_times) keys.insert(keys.end(), {"times", "time_units"});
   for (const char* key : keys) {
     if (!JsonField(description).find(key)) description[key] = given[key];
@@ -114,6 +116,7 @@ Json to_json(const Dataset& dataset) {
                {"time_units", dataset.time_units},
                {"times", dataset.times}};
   if (!dataset.periodic.empty()) json["periodic"] = dataset.periodic;
+  if (dataset.refined) json["refined"] = true;
   if (!dataset.beside.empty()) json["beside"] = dataset.beside;
   if (!dataset.expression.empty()) json.update({{"expression", dataset.expression}, {"inputs", Json::array()}});
   for (const DatasetId id : dataset.inputs) json["inputs"].push_back(id_text(id));

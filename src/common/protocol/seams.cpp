@@ -57,10 +57,10 @@ SeamSums& SeamSums::operator+=(const SeamSums& other) {
   return *this;
 }
 
-SeamSums seam_sums(const Geometry& geometry, BlockId block, const BlockLevels& levels) {
-  const BlockTree tree(geometry);
+SeamSums seam_sums(const BlockTree& tree, BlockId block, const BlockLevels& levels) {
   SeamSums seams{.blocks = 1};
   for (const BlockId other : tree.neighbours(block)) {
+    if (tree.leaf(other).tier != tree.leaf(block).tier) continue;
     const uint64_t pair = uint64_t{std::min(block, other)} << 32 | std::max(block, other);
     for (Level level = 0; level < kLevels; ++level)
       add_shared(levels[level], tree.voxels_of(tree.leaf(other), level, kBorder), pair, block < other, seams);
@@ -68,13 +68,14 @@ SeamSums seam_sums(const Geometry& geometry, BlockId block, const BlockLevels& l
   return seams;
 }
 
-bool shows_seams(const Geometry& geometry, const SeamSums& all, Margins margins) {
-  if (all.blocks != geometry.block_count()) return false;
+bool shows_seams(const BlockTree& tree, const SeamSums& all, Margins margins) {
+  if (all.blocks != tree.leaf_count()) return false;
   if (margins == Margins::exact && all.digest != 0) return true;
+  if (!tree.is_uniform()) return all.digest != 0;  // No release that kept only the sums had splits.
   double mean_square = 0;
   for (const uint64_t sum : all.sums)
     mean_square += std::pow(static_cast<double>(static_cast<int64_t>(sum)), 2) / static_cast<double>(all.sums.size());
-  return mean_square > kRoundingSteps * kRoundingSteps * shared_voxels(geometry);
+  return mean_square > kRoundingSteps * kRoundingSteps * shared_voxels(tree.geometry());
 }
 
 wire::SeamSums to_wire(const SeamSums& seams) {

@@ -1,7 +1,7 @@
 // Tells whether the blocks of a timestep agree on the voxels that they share, without bringing any two together.
 //
 // Each block adds up a hash of each such voxel, and its neighbours subtract theirs. So over a whole timestep the digest
-// is zero only if they all agree.
+// is zero only if they all agree. Leaves of different tiers share no voxels, and are not compared.
 //
 // Releases up to 0.5.0 let margins differ by rounding, and their timesteps are still judged that way. For those, each
 // block also sums the voxels with random signs, and its neighbours use the opposite ones. Each sum ends up about as
@@ -29,10 +29,10 @@ struct SeamSums {
 
 enum class Margins { exact, rounded };
 
-SeamSums seam_sums(const Geometry& geometry, BlockId block, const BlockLevels& levels);
+SeamSums seam_sums(const BlockTree& tree, BlockId block, const BlockLevels& levels);
 
 // False unless every block is summed.
-bool shows_seams(const Geometry& geometry, const SeamSums& all, Margins margins);
+bool shows_seams(const BlockTree& tree, const SeamSums& all, Margins margins);
 
 wire::SeamSums to_wire(const SeamSums& seams);
 // An empty message sums no blocks. Throws a Fault if it is malformed.

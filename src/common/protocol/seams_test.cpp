@@ -88,5 +88,21 @@ TEST(Seams, TheSumsNeverChange) {
   EXPECT_EQ(seams.digest, 5100845402622565807U);
 }
 
+TEST(Seams, LeavesAreComparedWithinTheirTierAlone) {
+  const BlockTree tree = BlockTree::parse({{32, 16, 16}, 16}, "0100000000");
+  const auto differs = [&](std::optional<BlockId> odd) {
+    SeamSums all;
+    for (BlockId id = 0; id < tree.leaf_count(); ++id) {
+      const TreeBox leaf = tree.leaf(id);
+      const std::vector<float> upload(tree.voxels_of(leaf, 0, kUploadMargin).count(), id == odd ? 9.F : leaf.tier);
+      all += seam_sums(tree, id, make_levels(tree, id, upload));
+    }
+    return shows_seams(tree, all, Margins::exact);
+  };
+  EXPECT_FALSE(differs(std::nullopt));
+  EXPECT_FALSE(differs(0));
+  EXPECT_TRUE(differs(8));
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -56,6 +56,11 @@ class BlockTree::Parser {
     for (int64_t n = 0; n < roots.count(); ++n) splits_.roots.push_back(read(TreeBox::block(roots.at(n))));
     if (next_ < digits_.size())
       refuse(fmt::format("is too long: the tree is complete after {} of its {} digits", next_, digits_.size()));
+    splits_.packed.assign(digits_.size() / 8 + 1, 0);
+    for (size_t n = 0; n <= digits_.size(); ++n) {
+      if (n == digits_.size() || digits_[n] == '1') splits_.packed[n / 8] |= static_cast<char>(1 << n % 8);
+    }
+    splits_.digest = digest_of(splits_.packed);
     splits_.branches.shrink_to_fit();
     splits_.leaves.shrink_to_fit();
     return std::move(splits_);
@@ -109,6 +114,27 @@ BlockTree BlockTree::parse(const Geometry& geometry, std::string_view split) {
   return tree;
 }
 
+BlockTree BlockTree::unpack(const Geometry& geometry, std::string_view packed) {
+  if (packed.empty()) return geometry;
+  if (packed.size() > kMaxBlocksPerTimestep * (kMaxTier + 1) / 8 + 1 || packed.back() == 0)
+    refuse("is not packed properly");
+  std::string split(8 * packed.size() - 1 - std::countl_zero(static_cast<uint8_t>(packed.back())), '0');
+  for (size_t n = 0; n < split.size(); ++n) split[n] = (packed[n / 8] >> n % 8 & 1) != 0 ? '1' : '0';
+  BlockTree tree = parse(geometry, split);
+  if (tree.is_uniform()) refuse("is packed, though it has no splits");
+  return tree;
+}
+
+uint64_t BlockTree::digest_of(std::string_view packed) {
+  return packed.empty() ? 0 : std::max<uint64_t>(checksum(std::as_bytes(std::span(packed))), 1);
+}
+
+bool BlockTree::can_have(const TreeBox& block) const {
+  if (block.depth != block.tier || block.tier < 0 || block.tier > deepest_tier(geometry_)) return false;
+  const Index3 end = geometry(block.tier).grid().high;
+  return std::ranges::min(block.at) >= 0 && std::ranges::equal(block.at, end, std::less());
+}
+
 std::string BlockTree::split() const {
   std::string split;
   for (BlockId root = 0; root < roots_.count(); ++root) print(splits_ ? splits_->roots[root] : root, split);
@@ -124,7 +150,7 @@ void BlockTree::print(Node node, std::string& split) const {
 
 bool BlockTree::operator==(const BlockTree& other) const {
   return geometry_ == other.geometry_ &&
-         (splits_ == other.splits_ || (splits_ && other.splits_ && splits_->leaves == other.splits_->leaves));
+         (splits_ == other.splits_ || (splits_ && other.splits_ && splits_->packed == other.splits_->packed));
 }
 
 Geometry BlockTree::geometry(int tier) const {

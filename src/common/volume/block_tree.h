@@ -22,6 +22,7 @@ int deepest_tier(const Geometry& geometry);
 // It never changes, and copies share their memory. A tree with no splits takes none for its blocks.
 class BlockTree {
  public:
+  BlockTree() = default;  // With no blocks.
   // With no splits, which is what a uniform dataset's geometry stands for.
   BlockTree(const Geometry& geometry) : geometry_(geometry), roots_(geometry.grid()) {}
 
@@ -29,6 +30,14 @@ class BlockTree {
   // also for more than kMaxBlocksPerTimestep leaves. The geometry must be valid.
   static BlockTree parse(const Geometry& geometry, std::string_view split);
   std::string split() const;
+  // The same digits as bits, lowest first, and then a 1 that marks their end. Empty if there are no splits.
+  static BlockTree unpack(const Geometry& geometry, std::string_view packed);
+  std::string_view packed() const { return splits_ ? splits_->packed : std::string_view(); }
+  // Of packed(). It is 0 only if there are no splits. It is stored, so it can never change.
+  static uint64_t digest_of(std::string_view packed);
+  uint64_t digest() const { return splits_ ? splits_->digest : 0; }
+  // Whether any tree of this geometry could have this block.
+  bool can_have(const TreeBox& block) const;
 
   bool operator==(const BlockTree& other) const;
 
@@ -102,6 +111,8 @@ class BlockTree {
     std::vector<std::array<Node, 8>> branches;
     std::vector<TreeBox> leaves;
     int finest_tier = 0;
+    std::string packed;
+    uint64_t digest = 0;
   };
   class Parser;
 

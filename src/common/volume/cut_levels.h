@@ -5,6 +5,6 @@
 namespace dlvr {
 
 // make_levels() for one block out of many. `values` fills `box`, which covers the block and its margin.
-BlockLevels cut_levels(const Geometry& geometry, BlockId block, const IndexBox& box, std::span<const float> values);
+BlockLevels cut_levels(const BlockTree& tree, BlockId block, const IndexBox& box, std::span<const float> values);
 
 }  // namespace dlvr

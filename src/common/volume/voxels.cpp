@@ -37,8 +37,8 @@ Sums halve(const IndexBox& box, Add add) {
   return half;
 }
 
-Voxels crop(const Geometry& geometry, BlockId block, Level level, const IndexBox& box, std::span<const float> values) {
-  Voxels voxels{level, geometry.voxels_of(IndexBox::of(geometry.block_at(block)), level, kBorder), {}};
+Voxels crop(const BlockTree& tree, BlockId block, Level level, const IndexBox& box, std::span<const float> values) {
+  Voxels voxels{level, tree.voxels_of(tree.leaf(block), level, kBorder), {}};
   reserve_huge(voxels.values, voxels.box.count());
   voxels.values.resize(voxels.box.count());
   copy_overlap(box, values, voxels.box, voxels.values);
@@ -47,8 +47,8 @@ Voxels crop(const Geometry& geometry, BlockId block, Level level, const IndexBox
 
 }  // namespace
 
-BlockLevels make_levels(const Geometry& geometry, BlockId block, std::span<const float> upload) {
-  const IndexBox box = geometry.voxels_of(IndexBox::of(geometry.block_at(block)), 0, kUploadMargin);
+BlockLevels make_levels(const BlockTree& tree, BlockId block, std::span<const float> upload) {
+  const IndexBox box = tree.voxels_of(tree.leaf(block), 0, kUploadMargin);
   DLVR_CHECK(std::ssize(upload) == box.count());
   BlockLevels levels;
   Sums sums = halve(box, [&](int64_t n, double& total, uint16_t& count) {
@@ -59,13 +59,13 @@ BlockLevels make_levels(const Geometry& geometry, BlockId block, std::span<const
   for (Level level = 1; level < kLevels; ++level) {
     std::vector<float> means(sums.total.size());
     for (size_t n = 0; n < means.size(); ++n) means[n] = sums.count[n] ? sums.total[n] / sums.count[n] : NAN;
-    levels[level] = crop(geometry, block, level, sums.box, means);
+    levels[level] = crop(tree, block, level, sums.box, means);
     sums = halve(sums.box, [&](int64_t n, double& total, uint16_t& count) {
       total += sums.total[n];
       count += sums.count[n];
     });
   }
-  levels[0] = crop(geometry, block, 0, box, upload);  // Last, when the large sums are gone.
+  levels[0] = crop(tree, block, 0, box, upload);  // Last, when the large sums are gone.
   return levels;
 }
 

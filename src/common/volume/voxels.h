@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "common/volume/geometry.h"
+#include "common/volume/block_tree.h"
 
 namespace dlvr {
 
@@ -20,11 +20,11 @@ struct Voxels {
   float at(const Index3& voxel) const { return values[box.offset(voxel)]; }
 };
 
-// Level L covers geometry.voxels_of(the block, L, kBorder).
+// Level L covers tree.voxels_of(the block, L, kBorder).
 using BlockLevels = std::array<Voxels, kLevels>;
 
-// `upload` covers geometry.voxels_of(the block, 0, kUploadMargin).
-BlockLevels make_levels(const Geometry& geometry, BlockId block, std::span<const float> upload);
+// `upload` covers tree.voxels_of(the block, 0, kUploadMargin).
+BlockLevels make_levels(const BlockTree& tree, BlockId block, std::span<const float> upload);
 
 // Copies the voxels that both boxes hold.
 void copy_overlap(const IndexBox& from_box, std::span<const float> from, const IndexBox& to_box, std::span<float> to);

@@ -20,6 +20,7 @@
 #include "gateway/blocks/reading.h"
 #include "gateway/blocks/reading_back.h"
 #include "gateway/blocks/saving.h"
+#include "gateway/blocks/saving_trees.h"
 #include "gateway/blocks/spare_finder.h"
 #include "gateway/cluster/hidden_datasets.h"
 #include "gateway/cluster/member_names.h"
@@ -122,6 +123,14 @@ struct DataService::Parts {
     co_await lease.require();
     DatasetPtr dataset = co_await find_same_dataset(context, path.dataset, path.dataset_id, path.timestep);
     co_return Listing<DatasetPtr>{std::move(dataset), freshness};
+  }
+
+  // Ties the path to the dataset that has its name now.
+  Async<UploadShape> shape_of(BlockPath& path, FaultKind if_no_tree) {
+    const Listing<DatasetPtr> found = co_await fresh_dataset(path);
+    path.dataset_id = found.value->id;
+    const BlockTree tree = co_await context.tree(found.value, path.timestep, if_no_tree);
+    co_return UploadShape(found.value->description, tree, path.block, path.last.value_or(path.block));
   }
 
   uint32_t or_first_ready(std::optional<uint32_t> timestep, DatasetId dataset) const {
@@ -238,12 +247,16 @@ struct DataService::Parts {
     if (!timestep && !knows_first_ready(dataset->id)) co_await context.catalog.load(dataset->id);
     if (!timestep) context.require_ready_known(*dataset, /*needs_all=*/false);
     const BlockTable block_table = co_await context.block_table(dataset, or_first_ready(timestep, dataset->id));
+    if (!block_table.has_tree())
+      throw context.denial({FaultKind::conflict, "not_ready", "timestep: it has no tree yet, and so no blocks"},
+                           dataset);
     if (!block_table.is_complete()) {
       throw context.denial({FaultKind::conflict, "not_ready",
                             fmt::format("timestep: only {} of its {} blocks are saved", block_table.proven_count(),
-                                        block_table.geometry().block_count())},
+                                        block_table.block_count())},
                            dataset);
     }
+    require_uniform(dataset->description, "frames");
     require_no_seams(dataset->description, block_table);
     ReadyTimestep ready{.replicas = block_table.shared_replicas()};
     ready.facts = co_await facts.get(block_table);
@@ -450,7 +463,7 @@ Async<Listing<SavedBlocks>> DataService::saved_blocks(BlockPath path, bool check
   const Listing<DatasetPtr> found = co_await parts_->fresh_dataset(path);
   const BlockTable block_table = co_await parts_->context.block_table(found.value, path.timestep);
   SavedBlocks blocks;
-  for (BlockId block = 0; block < block_table.geometry().block_count(); ++block) {
+  for (BlockId block = 0; block < block_table.block_count(); ++block) {
     if (is_saved(block_table.replicas()[block]) && !block_table.is_unproven(block)) blocks.saved.push_back(block);
   }
   const bool is_recovering = !block_table.is_complete() && is_closed(parts_->context.catalog.directory(), *found.value);
@@ -465,22 +478,45 @@ Async<Listing<SavedBlocks>> DataService::saved_blocks(BlockPath path, bool check
 Async<Geometry> DataService::geometry(BlockPath& path) {
   const Listing<DatasetPtr> found = co_await parts_->fresh_dataset(path);
   path.dataset_id = found.value->id;
+  require_uniform(found.value->description, "values and slices");
   co_return found.value->description.geometry;
 }
 
+Async<BlockTree> DataService::tree(BlockPath& path) {
+  const Listing<DatasetPtr> found = co_await parts_->fresh_dataset(path);
+  path.dataset_id = found.value->id;
+  co_return co_await parts_->context.tree(found.value, path.timestep, FaultKind::not_found);
+}
+
+Async<void> DataService::save_tree(BlockPath path, std::string split, Permit permit) {
+  Context& context = parts_->context;
+  co_await context.catalog.catch_up();
+  co_await parts_->recovery.require_back(path.dataset, path.timestep, path.dataset_id);
+  const DatasetPtr dataset = co_await find_same_dataset(context, path.dataset, path.dataset_id, path.timestep);
+  const auto parse = [&] { return BlockTree::parse(dataset->description.geometry, split); };
+  const BlockTree tree = co_await run_on(context.workers, parse);
+  require_not_derived(dataset->description);
+  const UploadTarget target{dataset, path.timestep, std::move(permit)};
+  co_await dlvr::save_tree(context, parts_->recovery, target, tree);
+}
+
 Async<size_t> DataService::transfer_bytes(BlockPath& path) {
-  const Geometry found = co_await geometry(path);
-  co_return upload_bytes(found, path.block, path.last.value_or(path.block));
+  const UploadShape shape = co_await parts_->shape_of(path, FaultKind::not_found);
+  co_return shape.bytes;
 }
 
 Async<size_t> DataService::expected_upload_bytes(BlockPath& path) {
   try {
-    co_return co_await transfer_bytes(path);
+    const UploadShape shape = co_await parts_->shape_of(path, FaultKind::conflict);
+    co_return shape.bytes;
   } catch (const Fault& fault) {
     if (fault.reason != "not_recovered") throw;
   }
   co_await parts_->recovery.require_back(path.dataset, path.timestep, path.dataset_id);
-  co_return co_await transfer_bytes(path);
+  const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
+  co_await tree_to_fill(parts_->context, parts_->recovery, dataset, path.timestep);
+  const UploadShape shape = co_await parts_->shape_of(path, FaultKind::conflict);
+  co_return shape.bytes;
 }
 
 Async<void> DataService::save_block(BlockPath path, std::string upload, Permit permit) {
@@ -488,11 +524,11 @@ Async<void> DataService::save_block(BlockPath path, std::string upload, Permit p
   co_await parts_->recovery.require_back(path.dataset, path.timestep, path.dataset_id);
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
-  const BlockId last = path.last.value_or(path.block);
-  co_await require_uploadable(parts_->context, target, uploaded_blocks(target.geometry(), path.block, last));
-  co_await require_not_forgotten(parts_->context, parts_->recovery, target,
-                                 uploaded_blocks(target.geometry(), path.block, last));
-  co_await save_blocks(parts_->context, parts_->layouts, target, path.block, last, std::move(upload));
+  const BlockTree tree = co_await tree_to_fill(parts_->context, parts_->recovery, dataset, path.timestep);
+  const UploadShape shape(dataset->description, tree, path.block, path.last.value_or(path.block));
+  co_await require_uploadable(parts_->context, target, shape.blocks());
+  co_await require_not_forgotten(parts_->context, parts_->recovery, target, shape.blocks());
+  co_await save_blocks(parts_->context, parts_->layouts, target, shape, std::move(upload));
   co_await parts_->read_summaries_if_complete(target.key());
 }
 
@@ -519,6 +555,7 @@ Async<void> DataService::derive(BlockPath path, const wire::Formula& formula, Pe
                                 std::function<Async<>(double)> tick) {
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
+  require_uniform(dataset->description, "derivations");
   const auto all = std::views::iota(BlockId{0}, target.geometry().block_count());
   std::vector<BlockId> blocks(all.begin(), all.end());
   co_await require_not_forgotten(parts_->context, parts_->recovery, target, std::move(blocks));
@@ -532,6 +569,8 @@ Async<size_t> DataService::copy(BlockPath from, BlockPath to, Permit permit, std
   const DatasetPtr dataset = co_await find_same_dataset(context, to.dataset, to.dataset_id, to.timestep);
   const UploadTarget target{dataset, to.timestep, std::move(permit)};
   const BlockTable table = co_await context.block_table(source, from.timestep);
+  if (!table.has_tree()) co_return 0;
+  co_await dlvr::save_tree(context, parts_->recovery, target, table.tree());
   std::vector<BlockId> blocks;
   std::ranges::copy(table.saved_blocks(), std::back_inserter(blocks));
   co_await require_not_forgotten(context, parts_->recovery, target, std::move(blocks));

@@ -16,6 +16,7 @@
 #include "common/net/async.h"
 #include "common/protocol/admin.h"
 #include "common/protocol/append_request.h"
+#include "common/volume/block_tree.h"
 #include "common/volume/level_box.h"
 #include "gateway/access/permit.h"
 #include "image/score/timestep.h"
@@ -37,7 +38,7 @@ struct BlockPath {
   std::string dataset;
   uint32_t timestep = 0;
   BlockId block = 0;
-  std::optional<BlockId> last;          // An upload may cover the box of blocks from `block` up to this one.
+  std::optional<BlockId> last;          // An upload may cover the blocks from `block` up to this one.
   std::optional<DatasetId> dataset_id;  // If set, no other dataset of that name will do.
 };
 
@@ -114,11 +115,16 @@ class DataService {
   Async<void> delete_hidden(DatasetId id, Permit permit);
   Async<std::string> keep_hidden(DatasetId id, Permit permit);
 
+  // The digits of BlockTree::split().
+  Async<void> save_tree(BlockPath path, std::string split, Permit permit);
+  // Throws a not_found Fault if a refined timestep has none yet. Ties the path to the dataset that has its name now.
+  Async<BlockTree> tree(BlockPath& path);
   Async<Listing<SavedBlocks>> saved_blocks(BlockPath path, bool check_copies);
 
-  // How long the body of this block's upload must be. Ties the path to the dataset that has its name now.
+  // The size of this block with its margin. Ties the path to the dataset that has its name now.
   Async<size_t> transfer_bytes(BlockPath& path);
-  // The same, but what is not recovered yet is a 503, since a 409 tells a loader that other bytes are saved.
+  // How long an upload's body must be. What is not recovered yet is a 503, since a 409 tells a loader that other bytes
+  // are saved.
   Async<size_t> expected_upload_bytes(BlockPath& path);
   Async<void> save_block(BlockPath path, std::string upload, Permit permit);
   // After transfer_bytes(), which has caught up with the catalog.

@@ -219,6 +219,26 @@ Async<Answer> get_timestep(Call& call) {
   co_return co_await answer_with(call, co_await call.api.data.saved_blocks(path, check_copies), write);
 }
 
+Async<Answer> put_leaves(Call& call) {
+  const BlockPath path = block_path(call);
+  const auto parse = [&] {
+    const Json json = parse_json(call.body, "the tree");
+    const JsonField field(json);
+    field.allow_only({"split"});
+    return field["split"].text();
+  };
+  std::string split = co_await call.off_loop(parse);
+  co_await call.api.data.save_tree(path, std::move(split), call.permit);
+  co_return done();
+}
+
+Async<Answer> get_leaves(Call& call) {
+  BlockPath path = block_path(call);
+  const BlockTree tree = co_await call.api.data.tree(path);
+  const auto write = [&] { return json_answer({{"split", tree.split()}}); };
+  co_return co_await call.off_loop(write);
+}
+
 Async<Answer> get_block_holders(Call& call) {
   const BlockPath path = block_path(call);
   co_return co_await answer_with(call, co_await call.api.data.block_holders(path), kAsItIs);
@@ -301,6 +321,8 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/datasets/*/derive", Rights::write, Body::other, post_derivation},
     {"POST", "/v1/datasets/*/copy", Rights::write, Body::other, post_copy},
     {"GET", "/v1/datasets/*/timesteps/*", Rights::read, Body::none, timely<get_timestep>},
+    {"PUT", "/v1/datasets/*/timesteps/*/leaves", Rights::write, Body::other, change<put_leaves>},
+    {"GET", "/v1/datasets/*/timesteps/*/leaves", Rights::read, Body::none, timely<get_leaves>},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, saving<put_block>},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*/to/*", Rights::write, Body::block, saving<put_block>},
     {"GET", "/v1/datasets/*/timesteps/*/blocks/*", Rights::read, Body::none, timely<get_block>},

@@ -13,15 +13,15 @@ namespace {
 
 constexpr int kMaxCommitBlocks = 4096;
 
-std::vector<BlockId> blocks_asked_for(const wire::IngestPlanRequest& request, const Geometry& geometry) {
-  require_wire(std::cmp_less_equal(request.blocks_size(), geometry.block_count()), "too many blocks");
-  for (const BlockId block : request.blocks()) require_block(geometry, block);
+std::vector<BlockId> blocks_asked_for(const wire::IngestPlanRequest& request, const BlockTree& tree) {
+  require_wire(std::cmp_less_equal(request.blocks_size(), tree.leaf_count()), "too many blocks");
+  for (const BlockId block : request.blocks()) require_block(tree, block);
   return {request.blocks().begin(), request.blocks().end()};
 }
 
 wire::IngestPlan place(const std::vector<BlockId>& blocks, const std::set<BlockId>& lacking,
                        const BlockTable& block_table, const Layout& layout, const std::vector<Candidate>& usable) {
-  const Cubes cubes(block_table.geometry(), block_table.cluster_edge());
+  const Cubes cubes(block_table.tree(), block_table.cluster_edge());
   std::map<std::pair<CubeId, Replicas>, std::optional<Replicas>> chosen;
   wire::IngestPlan plan;
   for (const BlockId block : blocks) {
@@ -81,8 +81,7 @@ BlockChange checked_change(const wire::StoredBlock& stored, const Roster& roster
 }
 
 Async<wire::IngestPlan> place_blocks(Context& context, Layouts& layouts, const UploadTarget& target,
-                                     const wire::IngestPlanRequest& request) {
-  const std::vector<BlockId> blocks = blocks_asked_for(request, target.geometry());
+                                     const wire::IngestPlanRequest& request, const std::vector<BlockId>& blocks) {
   const std::shared_ptr<const Layout> layout = co_await layouts.get(target.dataset, target.timestep);
   const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);
   std::set<BlockId> lacking;
@@ -90,7 +89,7 @@ Async<wire::IngestPlan> place_blocks(Context& context, Layouts& layouts, const U
 
   std::vector<Candidate> usable;
   if (!block_table.is_complete() || !lacking.empty()) {
-    usable = co_await context.roster.await_candidates(block_bytes(target.geometry()));
+    usable = co_await context.roster.await_candidates(block_bytes(block_table.tree()));
   }
   const std::set<uint32_t> avoid(request.avoid().begin(), request.avoid().end());
   std::erase_if(usable, [&](const Candidate& holder) { return avoid.contains(holder.id); });
@@ -112,10 +111,12 @@ Async<wire::IngestPlan> plan_ingest(Context& context, Recovery& recovery, Layout
   const DatasetPtr dataset =
       co_await find_same_dataset(context, request.dataset(), request.dataset_id(), request.timestep());
   const UploadTarget target{dataset, request.timestep(), std::move(permit)};
-  co_await require_uploadable(context, target, blocks_asked_for(request, target.geometry()));
-  co_await require_not_forgotten(context, recovery, target, blocks_asked_for(request, target.geometry()));
+  const BlockTree tree = co_await tree_to_fill(context, recovery, dataset, target.timestep);
+  const std::vector<BlockId> blocks = blocks_asked_for(request, tree);
+  co_await require_uploadable(context, target, blocks);
+  co_await require_not_forgotten(context, recovery, target, blocks);
   wire::IngestPlan plan;
-  if (!request.blocks().empty()) plan = co_await place_blocks(context, layouts, target, request);
+  if (!request.blocks().empty()) plan = co_await place_blocks(context, layouts, target, request, blocks);
   plan.set_dataset(dataset->id);
   target.permit.require();
   plan.set_grant(context.grant(target.key(), wire::StorageGrant::PUT, digest_of_lost_token(target.permit.hash())));
@@ -139,9 +140,10 @@ Async<wire::IngestReceipt> commit_ingest(Context& context, Recovery& recovery, w
       co_await find_same_dataset(context, commit.dataset(), commit.dataset_id(), commit.timestep());
   const UploadTarget target{dataset, commit.timestep(), std::move(permit)};
 
+  const BlockTree tree = co_await tree_to_fill(context, recovery, dataset, target.timestep);
   std::set<BlockId> seen;
   for (const wire::StoredBlock& stored : commit.blocks()) {
-    require_block(target.geometry(), stored.block());
+    require_block(tree, stored.block());
     require_wire(seen.insert(stored.block()).second, "a block is listed twice");
   }
   co_await require_uploadable(context, target, std::vector(seen.begin(), seen.end()));

@@ -58,9 +58,13 @@ Async<Layouts::Triples> Layouts::read_or_create(DatasetPtr dataset, TimestepKey 
   std::vector<KeyRange> wanted = {
       {dataset_key}, {layout_key}, {keys::of(keys::kLayouts, TimestepKey{key.dataset, key.timestep - 1})}};
   const size_t first_of_family = wanted.size();
-  const Families families(context_.catalog.directory());
+  const Replica& replica = context_.catalog.replica();
+  const Families families(replica.directory());
   for (const DatasetId member : families.members_with(key.dataset) | std::views::take(kMostMembersAsked)) {
-    if (member != key.dataset) wanted.push_back({keys::of(keys::kLayouts, TimestepKey{member, key.timestep})});
+    const TimestepKey theirs{member, key.timestep};
+    // A layout of another tree may have too few cubes to use every holder.
+    if (member != key.dataset && replica.digest_of(theirs) == replica.digest_of(key))
+      wanted.push_back({keys::of(keys::kLayouts, theirs)});
   }
   while (true) {
     const Snapshot snapshot = co_await context_.etcd.read(wanted);
@@ -82,11 +86,11 @@ Async<Layouts::Triples> Layouts::read_or_create(DatasetPtr dataset, TimestepKey 
 }
 
 Async<Layouts::Triples> Layouts::create(DatasetPtr dataset, TimestepKey key, Triples previous) {
-  const Geometry& geometry = dataset->description.geometry;
-  const Cubes cubes(geometry, dataset->cluster_edge);
-  std::vector<Candidate> candidates = co_await context_.roster.await_candidates(block_bytes(geometry));
+  const BlockTable table = context_.catalog.replica().block_table(*dataset, key.timestep);
+  const Cubes cubes(table.tree(), table.cluster_edge());
+  std::vector<Candidate> candidates = co_await context_.roster.await_candidates(block_bytes(table.tree()));
   // The later timesteps need their part of each holder's room too.
-  const double blocks_for_each_cube = static_cast<double>(geometry.block_count()) / cubes.count();
+  const double blocks_for_each_cube = static_cast<double>(table.block_count()) / cubes.count();
   for (Candidate& holder : candidates) {
     holder.room *= kRoomForBlocks / (blocks_for_each_cube * (dataset->description.timesteps - key.timestep));
   }

@@ -18,34 +18,36 @@ constexpr double kPatientBytesPerSecond = 8e6;
 constexpr Duration kLongestSilence = std::chrono::seconds(5);  // Of a holder that is listed as live.
 
 struct SavedBlock {
+  BlockTree tree;
   BlockKey key;
   Replicas replicas;
   VoxelHash hash;
 };
 
 Async<SavedBlock> look_up(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
-  require_block(dataset->description.geometry, block);
+  const BlockTree tree = co_await context.tree(dataset, timestep, FaultKind::not_found);
+  require_block(tree, block);
   const BlockTable block_table = co_await context.block_table(dataset, timestep);
   if (!is_saved(block_table.replicas()[block])) {
     throw context.denial({FaultKind::not_found, "not_saved", fmt::format("block {} has not been saved", block)},
                          dataset);
   }
-  co_return SavedBlock{block_table.key_of(block), block_table.replicas()[block],
+  co_return SavedBlock{tree, block_table.key_of(block), block_table.replicas()[block],
                        block_table.hash_of(block_table.key_of(block))};
 }
 
-std::string without_border(const Geometry& geometry, BlockId block, const Voxels& level) {
-  const IndexBox own = geometry.voxels_of(IndexBox::of(geometry.block_at(block)));
+std::string without_border(const BlockTree& tree, BlockId block, const Voxels& level) {
+  const IndexBox own = tree.voxels_of(tree.leaf(block));
   std::string bytes(own.count() * sizeof(float), '\0');
   copy_overlap(level.box, level.values, own, {reinterpret_cast<float*>(bytes.data()), bytes.size() / sizeof(float)});
   return bytes;
 }
 
-Voxels hashed_finest_level(const Geometry& geometry, BlockId block, const VoxelHash& hash,
+Voxels hashed_finest_level(const BlockTree& tree, BlockId block, const VoxelHash& hash,
                            const Parcel<wire::BlockCopies>& reply) {
   if (reply.message.copies().empty()) throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
   auto bytes = reply.attachment.bytes();
-  const CodedCopy copy(geometry, IndexBox::of(geometry.block_at(block)), reply.message.copies(0), 0, kCoarsest, bytes);
+  const CodedCopy copy(tree, tree.leaf(block), reply.message.copies(0), 0, kCoarsest, bytes);
   BlockLevels levels;
   VoxelHasher hasher;
   for (Level level = 0; level < kLevels; ++level) {
@@ -56,29 +58,28 @@ Voxels hashed_finest_level(const Geometry& geometry, BlockId block, const VoxelH
   return std::move(levels[0]);
 }
 
-Async<std::string> read_from(Context& context, HolderId holder, Geometry geometry, BlockKey key, VoxelHash hash) {
+Async<std::string> read_from(Context& context, HolderId holder, BlockTree tree, BlockKey key, VoxelHash hash) {
   wire::ReadBlocks request;
   add_key(*request.mutable_blocks(), key);
   if (hash != kNoVoxelHash) request.set_coarsest(kCoarsest);
-  const Duration timeout = transfer_time(block_bytes(geometry));
+  const Duration timeout = transfer_time(block_bytes(tree));
   const auto reply = co_await context.roster.fetch<wire::BlockCopies>(holder, request, timeout);
   const auto unpack = [&] {
-    return without_border(geometry, key.block,
-                          hash == kNoVoxelHash
-                              ? verified_level(geometry, key, 0, reply.message, reply.attachment.bytes())
-                              : hashed_finest_level(geometry, key.block, hash, reply));
+    return without_border(tree, key.block,
+                          hash == kNoVoxelHash ? verified_level(tree, key, 0, reply.message, reply.attachment.bytes())
+                                               : hashed_finest_level(tree, key.block, hash, reply));
   };
   co_return co_await run_on(bulk_threads(), unpack);
 }
 
-Async<std::string> read_from_any(Context& context, Geometry geometry, SavedBlock saved) {
+Async<std::string> read_from_any(Context& context, SavedBlock saved) {
+  const BlockTree& tree = saved.tree;
   std::ranges::rotate(saved.replicas, saved.replicas.begin() + saved.key.block % kCopies);
   std::ranges::stable_partition(saved.replicas, [&](HolderId home) { return context.node.fleet().is_live(home); });
-  const Duration patience = kPatience + from_seconds(block_bytes(geometry) / kPatientBytesPerSecond);
-  return hedged_read<std::string>(context, saved.replicas, block_bytes(geometry), patience,
-                                  [&context, geometry, saved](HolderId holder) {
-                                    return read_from(context, holder, geometry, saved.key, saved.hash);
-                                  });
+  const Duration patience = kPatience + from_seconds(block_bytes(tree) / kPatientBytesPerSecond);
+  return hedged_read<std::string>(
+      context, saved.replicas, block_bytes(tree), patience,
+      [&context, saved](HolderId holder) { return read_from(context, holder, saved.tree, saved.key, saved.hash); });
 }
 
 // One that has only just fallen silent is asked again, and one that is up but does not answer leaves it unknown.
@@ -109,7 +110,7 @@ Fault no_live_copy(BlockId block, const std::string& problem, Freshness places) 
   return places == Freshness::current ? fault : from_memory(fault);
 }
 
-Async<CopiesFound> ask_for_copies(Context& context, Geometry geometry, wire::BlockSet blocks, Duration patience) {
+Async<CopiesFound> ask_for_copies(Context& context, BlockTree tree, wire::BlockSet blocks, Duration patience) {
   struct Search {
     static Async<> ask(std::shared_ptr<Search> self, Roster& roster, HolderId holder) {
       try {
@@ -131,7 +132,7 @@ Async<CopiesFound> ask_for_copies(Context& context, Geometry geometry, wire::Blo
     Signal ended;
   };
   const auto search = std::make_shared<Search>();
-  *search->request.mutable_geometry() = to_wire(geometry);
+  *search->request.mutable_geometry() = to_wire(tree);
   *search->request.mutable_blocks() = std::move(blocks);
   for (const auto& [id, member] : context.roster.members()) {
     if (!member.is_live()) continue;
@@ -142,16 +143,15 @@ Async<CopiesFound> ask_for_copies(Context& context, Geometry geometry, wire::Blo
   co_return search->found;
 }
 
-Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, Geometry geometry,
-                                                            wire::BlockSet blocks) {
-  CopiesFound found = co_await ask_for_copies(context, geometry, std::move(blocks), kSparesPatience);
+Async<std::map<BlockId, std::vector<HolderId>>> find_copies(Context& context, BlockTree tree, wire::BlockSet blocks) {
+  CopiesFound found = co_await ask_for_copies(context, tree, std::move(blocks), kSparesPatience);
   co_return std::move(found.holders);
 }
 
-Async<std::optional<Replicas>> find_spares(Context& context, Geometry geometry, BlockKey key, Replicas homes) {
+Async<std::optional<Replicas>> find_spares(Context& context, BlockTree tree, BlockKey key, Replicas homes) {
   wire::BlockSet block;
   add_key(block, key);
-  auto found = co_await find_copies(context, geometry, block);
+  auto found = co_await find_copies(context, tree, block);
   std::vector<HolderId>& holders = found[key.block];
   std::erase_if(holders, [&](HolderId holder) { return is_home(homes, holder); });
   if (holders.empty()) co_return std::nullopt;
@@ -169,7 +169,7 @@ Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t tim
   while (true) {
     std::string problem;
     try {
-      co_return co_await read_from_any(context, dataset->description.geometry, saved);
+      co_return co_await read_from_any(context, saved);
     } catch (const Fault& fault) {
       problem = fault.what();
     }
@@ -178,11 +178,11 @@ Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t tim
     const Freshness places = co_await context.catalog.catch_up_unless_down();
     saved = co_await look_up(context, dataset, timestep, block);
     if (saved.replicas != tried) continue;
-    const auto spares = co_await find_spares(context, dataset->description.geometry, saved.key, tried);
+    const auto spares = co_await find_spares(context, saved.tree, saved.key, tried);
     if (!spares) throw no_live_copy(block, problem, places);
     saved.replicas = *spares;
     try {
-      co_return co_await read_from_any(context, dataset->description.geometry, saved);
+      co_return co_await read_from_any(context, saved);
     } catch (const Fault&) {
       throw no_live_copy(block, problem, places);
     }
@@ -192,7 +192,7 @@ Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t tim
 Async<std::vector<BlockHolder>> live_holders(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
   const SavedBlock saved = co_await look_up(context, dataset, timestep, block);
   wire::ConfirmBlocks request;
-  *request.mutable_geometry() = to_wire(dataset->description.geometry);
+  *request.mutable_geometry() = to_wire(saved.tree);
   add_key(*request.mutable_blocks(), saved.key);
   std::array<bool, kCopies> confirmed{};
   const std::function ask = [&](size_t place) -> Async<> {

@@ -13,10 +13,10 @@ constexpr uint64_t kBytesForEachCall = 32 << 20;
 constexpr Duration kCheckTime = std::chrono::seconds(5), kCheckPatience = std::chrono::seconds(10);
 
 // Nothing if the holder gives no answer.
-Async<std::optional<std::set<BlockId>>> try_to_read_back(Roster& roster, HolderId holder, Geometry geometry,
+Async<std::optional<std::set<BlockId>>> try_to_read_back(Roster& roster, HolderId holder, BlockTree tree,
                                                          wire::BlockSet blocks, Duration patience) {
   wire::ReadBackBlocks request;
-  *request.mutable_confirm()->mutable_geometry() = to_wire(geometry);
+  *request.mutable_confirm()->mutable_geometry() = to_wire(tree);
   *request.mutable_confirm()->mutable_blocks() = std::move(blocks);
   try {
     const auto reply = co_await roster.call<wire::Lacking>(holder, std::move(request), Lane::bulk, patience);
@@ -36,7 +36,7 @@ wire::BlockSet keys_of(const BlockTable& block_table, std::span<const BlockId> b
 Async<> sort_unread(Roster& roster, HolderId holder, const BlockTable& block_table, std::span<const BlockId> unread,
                     CheckedCopies& found) {
   wire::ConfirmBlocks request;
-  *request.mutable_geometry() = to_wire(block_table.geometry());
+  *request.mutable_geometry() = to_wire(block_table.tree());
   *request.mutable_blocks() = keys_of(block_table, unread);
   found.unchecked.insert(unread.begin(), unread.end());
   try {
@@ -50,13 +50,13 @@ Async<> sort_unread(Roster& roster, HolderId holder, const BlockTable& block_tab
 
 }  // namespace
 
-size_t blocks_for_each_call(const Geometry& geometry) {
-  return std::max<size_t>(kBytesForEachCall / block_bytes(geometry), 1);
+size_t blocks_for_each_call(const BlockTree& tree) {
+  return std::max<size_t>(kBytesForEachCall / block_bytes(tree), 1);
 }
 
-Async<std::set<BlockId>> read_back(Roster& roster, HolderId holder, Geometry geometry, wire::BlockSet blocks,
+Async<std::set<BlockId>> read_back(Roster& roster, HolderId holder, BlockTree tree, wire::BlockSet blocks,
                                    Duration patience) {
-  const auto lacking = co_await try_to_read_back(roster, holder, geometry, blocks, patience);
+  const auto lacking = co_await try_to_read_back(roster, holder, tree, blocks, patience);
   co_return lacking.value_or(std::set<BlockId>(blocks.blocks().begin(), blocks.blocks().end()));
 }
 
@@ -70,17 +70,17 @@ Async<CheckedCopies> check_copies_of(Context& context, BlockTable block_table, s
     return std::vector<std::pair<HolderId, std::vector<BlockId>>>(by_holder.begin(), by_holder.end());
   };
   const auto questions = co_await run_on(bulk_threads(), sort_by_holder);
-  const Geometry& geometry = block_table.geometry();
+  const BlockTree& tree = block_table.tree();
   const Time until = Clock::now() + kCheckTime;
   CheckedCopies found;
   const std::function ask = [&](size_t n) -> Async<> {
     std::span<const BlockId> rest = questions[n].second;
     const bool is_described = co_await context.notes.describe(questions[n].first, block_table.key().dataset);
     while (is_described && !rest.empty() && Clock::now() < until) {
-      const size_t count = std::min(rest.size(), blocks_for_each_call(geometry));
+      const size_t count = std::min(rest.size(), blocks_for_each_call(tree));
       wire::BlockSet batch = keys_of(block_table, rest.first(count));
       auto answer =
-          co_await try_to_read_back(context.roster, questions[n].first, geometry, std::move(batch), kCheckPatience);
+          co_await try_to_read_back(context.roster, questions[n].first, tree, std::move(batch), kCheckPatience);
       if (!answer) break;
       found.lacking.merge(*answer);
       rest = rest.subspan(count);

@@ -9,10 +9,10 @@
 namespace dlvr {
 
 // How many blocks make a call that takes a few seconds at most.
-size_t blocks_for_each_call(const Geometry& geometry);
+size_t blocks_for_each_call(const BlockTree& tree);
 
 // Which of these blocks the holder has no good copy of. All of them, if it is silent for `patience`.
-Async<std::set<BlockId>> read_back(Roster& roster, HolderId holder, Geometry geometry, wire::BlockSet blocks,
+Async<std::set<BlockId>> read_back(Roster& roster, HolderId holder, BlockTree tree, wire::BlockSet blocks,
                                    Duration patience);
 
 struct CheckedCopies {

@@ -43,13 +43,14 @@ Async<> confirm(Context& context, const DatasetEntry& dataset, uint32_t timestep
     }
   }
   const std::vector<std::pair<HolderId, Indices>> questions(by_holder.begin(), by_holder.end());
+  const BlockTree tree = context.catalog.replica().block_table(dataset, timestep).tree();
   const std::function ask = [&](size_t question) -> Async<> {
     const auto& [holder, asked] = questions[question];
     wire::BlockSet blocks;
     for (const size_t i : asked) add_key(blocks, {{dataset.id, timestep}, changes[i].block, changes[i].fingerprint});
     if (is_upload) co_await context.notes.introduce(holder);
     const bool is_described = co_await context.notes.describe(holder, dataset.id);
-    const std::set<BlockId> lacking = co_await context.roster.lacking(holder, dataset.description.geometry, blocks);
+    const std::set<BlockId> lacking = co_await context.roster.lacking(holder, tree, blocks);
     for (const size_t i : asked) {
       if (!is_described || lacking.contains(changes[i].block)) results[i].unconfirmed.push_back(holder);
     }

@@ -23,34 +23,26 @@ struct PreparedBlocks {
   BlockBatch batch;
 };
 
-IndexBox blocks_between(const Geometry& geometry, BlockId first, BlockId last) {
-  require_block(geometry, first);
-  require_block(geometry, last);
-  const IndexBox blocks{geometry.block_at(first), IndexBox::of(geometry.block_at(last)).high};
-  if (std::min({blocks.size(0), blocks.size(1), blocks.size(2)}) < 1) {
-    throw Fault(FaultKind::bad_input, "bad_block", "a box runs from its lowest block to its highest, along each axis");
-  }
-  if (blocks.count() > kMaxUploadBlocks || geometry.voxels_of(blocks, 0, kUploadMargin).count() > kMaxUploadVoxels) {
-    throw Fault(
-        FaultKind::too_large, "too_large",
-        fmt::format("a box may have {} blocks, and {} voxels with its margin", kMaxUploadBlocks, kMaxUploadVoxels));
-  }
-  return blocks;
+void require_small(int64_t blocks, int64_t voxels) {
+  if (blocks <= kMaxUploadBlocks && voxels <= kMaxUploadVoxels) return;
+  throw Fault(
+      FaultKind::too_large, "too_large",
+      fmt::format("an upload may have {} blocks, and {} voxels with its margins", kMaxUploadBlocks, kMaxUploadVoxels));
 }
 
-std::vector<PreparedBlocks> prepare(const BlockTable& block_table, const Cubes& cubes, const IndexBox& blocks,
+std::vector<PreparedBlocks> prepare(const BlockTable& block_table, const Cubes& cubes, const UploadShape& shape,
                                     const std::string& upload) {
-  const Geometry& geometry = block_table.geometry();
   std::map<std::pair<CubeId, Replicas>, std::vector<BlockId>> by_place;
-  for (int64_t n = 0; n < blocks.count(); ++n) {
-    const BlockId block = geometry.block_id(blocks.at(n));
+  for (const BlockId block : shape.blocks())
     by_place[{cubes.of(block), block_table.replicas()[block]}].push_back(block);
-  }
   const std::span values(reinterpret_cast<const float*>(upload.data()), upload.size() / sizeof(float));
   std::vector<PreparedBlocks> all;
   for (const auto& [place, members] : by_place) {
-    BlockBatch batch(block_table.key(), geometry);
-    for (const BlockId block : members) batch.add(block, geometry.voxels_of(blocks, 0, kUploadMargin), values);
+    BlockBatch batch(block_table.key(), block_table.tree());
+    for (const BlockId block : members) {
+      const auto& [voxels, start] = shape.places.at(block);
+      batch.add(block, voxels, values.subspan(start, voxels.count()));
+    }
     all.push_back({place.first, place.second, std::move(batch)});
   }
   return all;
@@ -213,29 +205,45 @@ Async<> spread_and_record(Context& context, const UploadTarget& target, std::sha
   co_await save_in_order(context, target, std::move(blocks));
 }
 
-size_t upload_bytes(const Geometry& geometry, BlockId first, BlockId last) {
-  return geometry.voxels_of(blocks_between(geometry, first, last), 0, kUploadMargin).count() * sizeof(float);
-}
-
-std::vector<BlockId> uploaded_blocks(const Geometry& geometry, BlockId first, BlockId last) {
-  const IndexBox box = blocks_between(geometry, first, last);
-  std::vector<BlockId> blocks(box.count());
-  for (int64_t n = 0; n < box.count(); ++n) blocks[n] = geometry.block_id(box.at(n));
-  return blocks;
-}
-
-Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, BlockId first, BlockId last,
-                    std::string upload) {
-  target.require_standing(context.catalog.directory());
-  const Geometry& geometry = target.geometry();
-  if (const size_t expected = upload_bytes(geometry, first, last); upload.size() != expected) {
-    throw Fault(FaultKind::bad_input, "bad_input",
-                fmt::format("body: this block with its margin has {} bytes, not {}", expected, upload.size()));
+UploadShape::UploadShape(const Dataset& dataset, const BlockTree& tree, BlockId first, BlockId last) {
+  require_block(tree, first);
+  require_block(tree, last);
+  int64_t voxels = 0;
+  if (dataset.refined) {
+    if (last < first)
+      throw Fault(FaultKind::bad_input, "bad_block", "a run of leaves goes from its lowest id to its highest");
+    for (BlockId block = first; block <= last; ++block) {
+      const IndexBox box = tree.voxels_of(tree.leaf(block), 0, kUploadMargin);
+      places[block] = {box, static_cast<size_t>(std::exchange(voxels, voxels + box.count()))};
+      require_small(std::ssize(places), voxels);
+    }
+  } else {
+    const IndexBox blocks{tree.leaf(first).at, IndexBox::of(tree.leaf(last).at).high};
+    if (is_empty(blocks))
+      throw Fault(FaultKind::bad_input, "bad_block",
+                  "a box runs from its lowest block to its highest, along each axis");
+    const IndexBox box = tree.geometry().voxels_of(blocks, 0, kUploadMargin);
+    voxels = box.count();
+    require_small(blocks.count(), voxels);
+    tree.for_each_leaf_in(0, blocks, [&](BlockId block, const TreeBox& /*leaf*/) { places[block] = {box}; });
   }
-  const Cubes cubes(geometry, target.dataset->cluster_edge);
-  const IndexBox blocks = blocks_between(geometry, first, last);
+  bytes = voxels * sizeof(float);
+}
+
+std::vector<BlockId> UploadShape::blocks() const {
+  const auto ids = std::views::keys(places);
+  return {ids.begin(), ids.end()};
+}
+
+Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, UploadShape shape, std::string upload) {
+  if (upload.size() != shape.bytes) {
+    throw Fault(FaultKind::bad_input, "bad_input",
+                fmt::format("body: this block with its margin has {} bytes, not {}", shape.bytes, upload.size()));
+  }
   const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);
-  const auto work = [&] { return prepare(block_table, cubes, blocks, std::exchange(upload, {})); };
+  target.require_standing(context.catalog.directory());
+  const Cubes cubes(block_table.tree(), block_table.cluster_edge());
+  const auto work = [&] { return prepare(block_table, cubes, shape, std::exchange(upload, {})); };
   std::vector<PreparedBlocks> prepared = co_await run_on(bulk_threads(), work);
   for (const PreparedBlocks& cube : prepared) require_no_other_content(block_table, cube.batch);
 

@@ -9,15 +9,27 @@
 
 namespace dlvr {
 
-// `first` and `last` are the box's lowest and highest blocks. It has one margin, around the whole.
-size_t upload_bytes(const Geometry& geometry, BlockId first, BlockId last);
-std::vector<BlockId> uploaded_blocks(const Geometry& geometry, BlockId first, BlockId last);
+// Where an upload has each of its blocks. In a uniform dataset `first` and `last` are the lowest and highest blocks of
+// a box, which has one margin around the whole. In a refined one they are the ends of a run of ids, and the body has
+// one leaf after another, each with its own margin.
+struct UploadShape {
+  // Throws a Fault if there are no such blocks, or too many.
+  UploadShape(const Dataset& dataset, const BlockTree& tree, BlockId first, BlockId last);
+
+  std::vector<BlockId> blocks() const;  // Rising.
+
+  struct Place {
+    IndexBox voxels;   // They hold the block and its margin,
+    size_t start = 0;  // from this float of the body on.
+  };
+  std::map<BlockId, Place> places;
+  size_t bytes = 0;
+};
 
 // Returns once every block is synced on three holders in three groups, and recorded. Of two racing uploads of one box,
 // one wins whole. A box that spans many of the catalog's pages may be saved in part when it throws. One that is saved
 // already is put again, which replaces any copy that is lost or damaged.
-Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, BlockId first, BlockId last,
-                    std::string upload);
+Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, UploadShape shape, std::string upload);
 
 class ReplicaWriter;
 

@@ -54,7 +54,7 @@ Async<> SpareFinder::search() {
     const TimestepFacts& facts = *batch.key();
     wire::BlockSet blocks;
     for (const BlockId block : batch.mapped()) add_key(blocks, key_of(facts, block));
-    auto found = co_await find_copies(context_, facts.geometry, blocks);
+    auto found = co_await find_copies(context_, facts.tree, blocks);
     for (const BlockId block : batch.mapped())
       findings_[key_of(facts, block)] = {std::move(found[block]), Clock::now()};
   }

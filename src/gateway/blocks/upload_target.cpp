@@ -39,6 +39,14 @@ Async<DatasetPtr> find_same_dataset(Context& context, std::string name, std::opt
   co_return co_await context.find_dataset(std::move(name), timestep);
 }
 
+Async<BlockTree> tree_to_fill(Context& context, Recovery& recovery, DatasetPtr dataset, uint32_t timestep) {
+  if (dataset->description.refined) {
+    const BlockTable table = co_await context.block_table(dataset, timestep);
+    if (!table.has_tree()) co_await recovery.require_open(dataset);
+  }
+  co_return co_await context.tree(dataset, timestep);
+}
+
 Async<> require_not_forgotten(Context& context, Recovery& recovery, UploadTarget target, std::vector<BlockId> blocks) {
   const std::function are_on_record = [&]() -> Async<bool> {
     const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);

@@ -25,6 +25,10 @@ struct UploadTarget {
 // With an id, throws unless the dataset of that name is still that one. Catch up with the catalog first.
 Async<DatasetPtr> find_same_dataset(Context& context, std::string name, std::optional<DatasetId> id, uint32_t timestep);
 
+// Throws a conflict Fault if a refined timestep has no tree, and an unavailable one if the catalog may have forgotten
+// it.
+Async<BlockTree> tree_to_fill(Context& context, Recovery& recovery, DatasetPtr dataset, uint32_t timestep);
+
 // Throws an unavailable Fault if the catalog may have forgotten that one of these blocks is saved, or deleted.
 Async<> require_not_forgotten(Context& context, Recovery& recovery, UploadTarget target, std::vector<BlockId> blocks);
 

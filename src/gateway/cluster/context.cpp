@@ -143,6 +143,22 @@ Async<BlockTable> Context::block_table(DatasetPtr dataset, uint32_t timestep) {
   co_return catalog.replica().block_table(*dataset, timestep);
 }
 
+Async<BlockTree> Context::tree(DatasetPtr dataset, uint32_t timestep, FaultKind if_absent) {
+  if (!dataset->description.refined) co_return dataset->description.geometry;
+  const TimestepKey key{dataset->id, timestep};
+  if (!catalog.replica().trees().contains(key)) {
+    std::ignore = co_await catalog.catch_up_unless_down();  // denial() sees if it is down.
+    co_await catalog.load(key);
+  }
+  const BlockTable table = catalog.replica().block_table(*dataset, timestep);
+  if (table.has_tree()) co_return table.tree();
+  if (!catalog.directory().find(dataset->id)) throw no_such_dataset(dataset->description.name);
+  throw denial(
+      {if_absent, "no_tree",
+       fmt::format("timestep: {} has no tree yet, which `PUT .../timesteps/{}/leaves` gives it", timestep, timestep)},
+      dataset);
+}
+
 std::string Context::grant(const TimestepKey& timestep, wire::StorageGrant::Right right,
                            std::optional<uint64_t> writer) {
   if (Clock::now() >= grants_expire_) {
@@ -154,14 +170,16 @@ std::string Context::grant(const TimestepKey& timestep, wire::StorageGrant::Righ
   wire::StorageGrant payload;
   *payload.mutable_of() = to_wire(timestep);
   payload.set_right(right);
+  if (right == wire::StorageGrant::PUT) payload.set_tree(catalog.replica().digest_of(timestep));
   if (writer) payload.set_writer(*writer);
   return grant = sign_grant(node.endpoint().credentials(), payload, kGrantLifetime + kGrantReuse);
 }
 
-void require_block(const Geometry& geometry, BlockId block) {
-  if (block >= geometry.block_count()) {
-    throw Fault(FaultKind::not_found, "no_such_block",
-                fmt::format("block: this dataset has 0 to {}", geometry.block_count() - 1));
+void require_block(const BlockTree& tree, BlockId block) {
+  if (block >= tree.leaf_count()) {
+    throw Fault(
+        FaultKind::not_found, "no_such_block",
+        fmt::format("block: this {} has 0 to {}", tree.is_uniform() ? "dataset" : "timestep", tree.leaf_count() - 1));
   }
 }
 

@@ -42,6 +42,8 @@ struct Context {
   Async<> require_current();
   // Loads the timestep first, if need be.
   Async<BlockTable> block_table(DatasetPtr dataset, uint32_t timestep);
+  // Its tree. If a refined timestep has none yet, throws a Fault of this kind.
+  Async<BlockTree> tree(DatasetPtr dataset, uint32_t timestep, FaultKind if_absent = FaultKind::conflict);
 
   // Whether this gateway directs repair, as far as it knows. None does while a recovery awaits the holders.
   bool directs() const;
@@ -83,7 +85,7 @@ Fault from_memory(const Fault& absence);
 int64_t unix_ms(Time time);
 
 // Throws a not_found Fault.
-void require_block(const Geometry& geometry, BlockId block);
+void require_block(const BlockTree& tree, BlockId block);
 
 // How long to allow for moving so many bytes over the slowest link that a holder may have, shared with frames.
 Duration transfer_time(uint64_t bytes);

@@ -13,14 +13,14 @@ namespace {
 constexpr uint64_t kBytesForEachCall = 32 << 20;
 
 // The blocks rise.
-Async<> ask(Roster& roster, HolderId holder, const Geometry& geometry, std::span<const BlockKey> blocks,
+Async<> ask(Roster& roster, HolderId holder, const BlockTree& tree, std::span<const BlockKey> blocks,
             Testimonies& heard) {
-  const uint64_t bytes = block_bytes(geometry);
+  const uint64_t bytes = block_bytes(tree);
   while (!blocks.empty()) {
     const auto asked = blocks.first(std::clamp<size_t>(kBytesForEachCall / bytes, 1, blocks.size()));
     blocks = blocks.subspan(asked.size());
     wire::SummarizeBlocks request;
-    *request.mutable_geometry() = to_wire(geometry);
+    *request.mutable_geometry() = to_wire(tree);
     for (const BlockKey& key : asked) add_key(*request.mutable_blocks(), key);
     const auto reply =
         co_await roster.call<wire::BlockSummaries>(holder, request, Lane::bulk, transfer_time(asked.size() * bytes));
@@ -34,7 +34,7 @@ Async<> ask(Roster& roster, HolderId holder, const Geometry& geometry, std::span
 
 }  // namespace
 
-Async<Testimonies> examine_blocks(Roster& roster, Geometry geometry, std::vector<HeldBlock> blocks,
+Async<Testimonies> examine_blocks(Roster& roster, BlockTree tree, std::vector<HeldBlock> blocks,
                                   std::function<void(HolderId)> on_failure) {
   Testimonies heard;
   std::set<HolderId> failed;
@@ -60,7 +60,7 @@ Async<Testimonies> examine_blocks(Roster& roster, Geometry geometry, std::vector
     for (const auto& [holder, keys] : by_holder) holders.push_back(holder);
     const std::function ask_one = [&](size_t n) -> Async<> {
       try {
-        co_await ask(roster, holders[n], geometry, by_holder.at(holders[n]), heard);
+        co_await ask(roster, holders[n], tree, by_holder.at(holders[n]), heard);
       } catch (const Fault&) {
         failed.insert(holders[n]);
         if (on_failure) on_failure(holders[n]);

@@ -152,7 +152,10 @@ PlacementWeights Roster::weights() const {
     cache_bytes += static_cast<double>(member.cache_bytes.value_or(0));
   }
   for (const auto& [name, dataset] : catalog_.directory().datasets) {
-    data_bytes += static_cast<double>(timestep_bytes(dataset->description.geometry)) * dataset->description.timesteps;
+    const auto first = catalog_.replica().trees().find({dataset->id, 0});
+    const BlockTree tree =
+        first == catalog_.replica().trees().end() ? dataset->description.geometry : first->second.tree;
+    data_bytes += static_cast<double>(timestep_bytes(tree)) * dataset->description.timesteps;
   }
   if (told == 0) return {1, 0, 0};
   return {speed / holders, data_bytes, cache_bytes * holders / told};
@@ -223,9 +226,9 @@ Async<> Roster::while_up(HolderId id, Exchange exchange, Duration timeout) {
   if (call->failure) std::rethrow_exception(call->failure);
 }
 
-Async<std::set<BlockId>> Roster::lacking(HolderId id, Geometry geometry, wire::BlockSet blocks) {
+Async<std::set<BlockId>> Roster::lacking(HolderId id, BlockTree tree, wire::BlockSet blocks) {
   wire::ConfirmBlocks request;
-  *request.mutable_geometry() = to_wire(geometry);
+  *request.mutable_geometry() = to_wire(tree);
   *request.mutable_blocks() = blocks;
   try {
     const auto reply = co_await call<wire::Lacking>(id, std::move(request), Lane::control, kAnswerTimeout);

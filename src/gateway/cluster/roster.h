@@ -111,7 +111,7 @@ class Roster {
   }
 
   // Which of these blocks the holder does not have, synced. All of them, if it does not answer.
-  Async<std::set<BlockId>> lacking(HolderId id, Geometry geometry, wire::BlockSet blocks);
+  Async<std::set<BlockId>> lacking(HolderId id, BlockTree tree, wire::BlockSet blocks);
 
   // Also notes the holder's room.
   Async<wire::Inventory> take_inventory(HolderId id, wire::TakeInventory request);

@@ -9,7 +9,7 @@ namespace dlvr {
 std::map<HolderId, Holding> count_holdings(std::span<const BlockTable> block_tables) {
   std::vector<Holding> by_id(UINT16_MAX + 1);
   for (const BlockTable& block_table : block_tables) {
-    const uint64_t bytes = block_bytes(block_table.geometry());
+    const uint64_t bytes = block_bytes(block_table.tree());
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
       for (const HolderId home : replicas) {
@@ -76,7 +76,8 @@ CopyStanding standing_of(const BlockTable* block_table, HolderId holder, const B
   return is_home(block_table->replicas()[key.block], holder) ? CopyStanding::recorded : CopyStanding::spare;
 }
 
-uint64_t block_bytes(const Geometry& geometry) {
+uint64_t block_bytes(const BlockTree& tree) {
+  const Geometry geometry = tree.geometry(tree.finest_tier());
   Index3 inner = geometry.grid().high;
   for (int32_t& at : inner) at = at > 2 ? 1 : 0;
   return stored_bytes(geometry, IndexBox::of(inner));

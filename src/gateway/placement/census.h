@@ -41,6 +41,6 @@ enum class CopyStanding { recorded, spare, other_content, unsaved };
 CopyStanding standing_of(const BlockTable* block_table, HolderId holder, const BlockKey& key);
 
 // The stored size of the largest block.
-uint64_t block_bytes(const Geometry& geometry);
+uint64_t block_bytes(const BlockTree& tree);
 
 }  // namespace dlvr

@@ -57,8 +57,8 @@ class NeedFinder {
 
  private:
   void survey(const BlockTable& block_table) {
-    const Cubes cubes(block_table.geometry(), block_table.cluster_edge());
-    const uint64_t bytes = block_bytes(block_table.geometry());
+    const Cubes cubes(block_table.tree(), block_table.cluster_edge());
+    const uint64_t bytes = block_bytes(block_table.tree());
     const std::vector<Copy> spare_copies = view_.findings.spare.of(block_table.key());
     const bool is_hidden = view_.hidden.contains(block_table.key().dataset);
     for (const BlockId block : block_table.saved_blocks()) {

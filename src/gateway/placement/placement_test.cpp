@@ -51,7 +51,7 @@ TEST(Cubes, AreSingleBlocksWhenHoldersWouldGetTooFew) {
 }
 
 TEST(Cubes, AreSingleBlocksOf64Megabytes) {
-  EXPECT_EQ(automatic_cluster_edge({.shape = {8192, 8192, 8192}, .block = 256}, 600), 1);
+  EXPECT_EQ(automatic_cluster_edge(Geometry{.shape = {8192, 8192, 8192}, .block = 256}, 600), 1);
 }
 
 TEST(FairShares, FollowSpeed) {

@@ -18,12 +18,12 @@ constexpr size_t kFewestSamples = 1024, kSamplesForEachJob = 3;
 
 // The cube as a job with no target yet, if it is saved whole on three live holders.
 std::optional<CopyJob> movable_cube(const RepairView& view, const BlockTable& block_table, uint64_t draw) {
-  const Cubes cubes(block_table.geometry(), block_table.cluster_edge());
+  const Cubes cubes(block_table.tree(), block_table.cluster_edge());
   CopyJob job{block_table.key(), static_cast<CubeId>(draw % cubes.count())};
   job.blocks = cubes.blocks_of(job.cube);
   job.replicas = block_table.replicas()[job.blocks[0]];
   job.sources.assign(job.replicas.begin(), job.replicas.end());
-  job.bytes = job.blocks.size() * block_bytes(block_table.geometry());
+  job.bytes = job.blocks.size() * block_bytes(block_table.tree());
   const auto is_together = [&](BlockId block) { return block_table.replicas()[block] == job.replicas; };
   const auto is_live = [&](HolderId id) { return view.holder(id).presence == HolderView::live; };
   const bool movable = is_saved(job.replicas) && std::ranges::all_of(job.blocks, is_together) &&
@@ -122,7 +122,7 @@ class Balancer {
 double mean_block_bytes(std::span<const BlockTable> block_tables) {
   double bytes = 0, blocks = 0;
   for (const BlockTable& block_table : block_tables) {
-    bytes += static_cast<double>(block_table.saved_count() * block_bytes(block_table.geometry()));
+    bytes += static_cast<double>(block_table.saved_count() * block_bytes(block_table.tree()));
     blocks += block_table.saved_count();
   }
   return bytes / blocks;

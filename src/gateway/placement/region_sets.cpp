@@ -4,6 +4,7 @@
 
 #include "common/base/fault.h"
 #include "common/protocol/copy.h"
+#include "gateway/placement/census.h"
 
 namespace dlvr {
 namespace {
@@ -33,7 +34,9 @@ RegionCopies parse_region_copies(const std::string& text) {
   return copies;
 }
 
-uint64_t timestep_bytes(const Geometry& geometry) {
+uint64_t timestep_bytes(const BlockTree& tree) {
+  if (!tree.is_uniform()) return tree.leaf_count() * block_bytes(tree);
+  const Geometry& geometry = tree.geometry();
   uint64_t bytes = 0;
   for (Level level = 0; level < kLevels; ++level) {
     // Each face between two blocks adds a border on both its sides.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/volume/block_tree.h"
 #include "common/volume/keys.h"
 
 namespace dlvr {
@@ -30,7 +31,7 @@ struct RegionSet {
 // counts, finest set first, until they fit the allowance.
 std::vector<RegionSet> region_sets(const Geometry& geometry, const RegionCopies& wanted);
 
-// The bytes of one copy of every block.
-uint64_t timestep_bytes(const Geometry& geometry);
+// The bytes of one copy of every block. With splits, every leaf counts as the largest.
+uint64_t timestep_bytes(const BlockTree& tree);
 
 }  // namespace dlvr

@@ -35,7 +35,7 @@ class Planner {
     const BlockTable& block_table = *need.block_table;
     if (busy_cubes_.contains({block_table.key(), need.cube})) return;
     CopyJob job{block_table.key(), need.cube, blocks, need.replicas, need.place, 0, need.sources};
-    const uint64_t bytes = block_bytes(block_table.geometry());
+    const uint64_t bytes = block_bytes(block_table.tree());
     std::ranges::stable_sort(job.sources, std::greater(), [&](HolderId id) { return view_.holder(id).speed; });
     if (need.target == kNoHolder && !bookings_.can_send(job)) return;
     const uint64_t room_for = takers_.most_room(need.replicas, need.place, need.steady_only) / bytes;
@@ -67,8 +67,8 @@ class Planner {
     // The holder that has the rest of the cube.
     const HolderId old_home = job.replicas[job.place];
     const auto same_replicas = [&](BlockId block) { return block_table.replicas()[block] == job.replicas; };
-    const size_t together = std::ranges::count_if(
-        Cubes(block_table.geometry(), block_table.cluster_edge()).blocks_of(job.cube), same_replicas);
+    const size_t together =
+        std::ranges::count_if(Cubes(block_table.tree(), block_table.cluster_edge()).blocks_of(job.cube), same_replicas);
     if (together > job.blocks.size() && may_take(old_home)) return old_home;
 
     const std::optional<HolderId> best = bookings_.least_busy(job.bytes, may_take);

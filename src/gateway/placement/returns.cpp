@@ -30,8 +30,8 @@ class Reinstater {
   bool is_staying(HolderId id) const { return fills_[id].share > 0; }
 
   void survey(const BlockTable& block_table) {
-    const Cubes cubes(block_table.geometry(), block_table.cluster_edge());
-    const uint64_t bytes_each = block_bytes(block_table.geometry());
+    const Cubes cubes(block_table.tree(), block_table.cluster_edge());
+    const uint64_t bytes_each = block_bytes(block_table.tree());
     const BlockTable* lead = families_.lead_of(block_table.key());
     std::map<Bundle, std::map<HolderId, size_t>> spares;  // How many of its blocks each holder has.
     for (const Copy& copy : view_.findings.spare.of(block_table.key())) {

@@ -7,7 +7,7 @@ namespace dlvr {
 namespace {
 
 CubeKey cube_of(const BlockTable& table, BlockId block) {
-  return {table.key(), Cubes(table.geometry(), table.cluster_edge()).of(block)};
+  return {table.key(), Cubes(table.tree(), table.cluster_edge()).of(block)};
 }
 
 class Follower {
@@ -33,7 +33,7 @@ class Follower {
  private:
   void follow(const BlockTable& table, const BlockTable& lead, BlockId block) {
     const Replicas &ours = table.replicas()[block], &theirs = lead.replicas()[block];
-    const uint64_t bytes = block_bytes(table.geometry());
+    const uint64_t bytes = block_bytes(table.tree());
     for (const HolderId target : theirs) {
       const std::optional<int> place = place_to_follow(view_, ours, theirs, target);
       if (!place || !is_staying(target)) continue;
@@ -54,7 +54,7 @@ class Follower {
     const Replicas& replicas = lead.replicas()[block];
     const auto place = static_cast<int>(std::ranges::find(replicas, full) - replicas.begin());
     // With room for the whole family, or another follower would send it on again.
-    const auto bytes = static_cast<uint64_t>(families_.with_followers(lead.key(), block_bytes(lead.geometry())));
+    const auto bytes = static_cast<uint64_t>(families_.with_followers(lead.key(), block_bytes(lead.tree())));
     const Replicas& targets = follower.replicas()[block];
     const auto* const target = std::ranges::find_if(targets, [&](HolderId id) {
       return is_staying(id) && view_.holder(id).room_bytes >= bytes && fits_place(view_, replicas, place, id);
@@ -65,7 +65,7 @@ class Follower {
 
   // To a holder of the other table's.
   void move(const BlockTable& table, const BlockTable& other, BlockId block, int place, HolderId target) {
-    const uint64_t bytes = block_bytes(table.geometry());
+    const uint64_t bytes = block_bytes(table.tree());
     ++moves_.copies_left;
     moves_.bytes_left += bytes;
     if (!bookings_.can_receive(target, bytes)) return;
@@ -75,8 +75,8 @@ class Follower {
   }
 
   void book(CopyJob job, const BlockTable& table, const BlockTable& other) {
-    const uint64_t bytes = block_bytes(table.geometry());
-    for (const BlockId block : Cubes(table.geometry(), table.cluster_edge()).blocks_of(job.cube)) {
+    const uint64_t bytes = block_bytes(table.tree());
+    for (const BlockId block : Cubes(table.tree(), table.cluster_edge()).blocks_of(job.cube)) {
       if (table.replicas()[block] != job.replicas || !is_home(other.replicas()[block], job.target)) continue;
       if (!bookings_.can_receive(job.target, job.bytes + bytes)) break;
       job.blocks.push_back(block);
@@ -106,14 +106,15 @@ FamilyTables::FamilyTables(const RepairView& view) : families_(view.families) {
   }
   const auto find = [&](const TimestepKey& key) { return by_key.contains(key) ? by_key.at(key) : nullptr; };
   for (const auto& [key, table] : by_key) {
-    std::vector<const BlockTable*>& tables = tables_[{families_.founder_of(key.dataset), key.timestep}];
-    if (tables.empty()) tables = families_.tables_with(key, find);
+    if (tables_.contains(key)) continue;
+    const auto tables = std::make_shared<const Tables>(families_.tables_with(key, table->tree().digest(), find));
+    for (const BlockTable* member : *tables) tables_[member->key()] = tables;
   }
 }
 
 std::span<const BlockTable* const> FamilyTables::with(const TimestepKey& key) const {
-  const auto found = tables_.find({families_.founder_of(key.dataset), key.timestep});
-  return found == tables_.end() ? std::span<const BlockTable* const>() : found->second;
+  const auto found = tables_.find(key);
+  return found == tables_.end() ? std::span<const BlockTable* const>() : *found->second;
 }
 
 const BlockTable* FamilyTables::lead_of(const TimestepKey& key) const {
@@ -126,7 +127,7 @@ double FamilyTables::with_followers(const TimestepKey& key, uint64_t bytes) cons
 }
 
 bool FamilyTables::leaves_room(const BlockTable& lead, const HolderView& holder) const {
-  return with(lead.key()).size() < 2 || holder.room_bytes >= block_bytes(lead.geometry());
+  return with(lead.key()).size() < 2 || holder.room_bytes >= block_bytes(lead.tree());
 }
 
 FamilyTargets::FamilyTargets(const RepairView& view) : view_(view), families_(view) {

@@ -24,8 +24,10 @@ class FamilyTables {
   bool leaves_room(const BlockTable& lead, const HolderView& holder) const;
 
  private:
+  using Tables = std::vector<const BlockTable*>;
+
   const Families& families_;
-  std::map<TimestepKey, std::vector<const BlockTable*>> tables_;  // By founder and timestep.
+  std::map<TimestepKey, std::shared_ptr<const Tables>> tables_;
 };
 
 // Where repair should put a copy, for it to stay with its family.

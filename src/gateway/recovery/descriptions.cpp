@@ -220,6 +220,10 @@ Async<> describe_or_warn(Context& context, const Permit& permit, const HolderSur
       continue;
     }
     description.name = given->name;
+    const auto tree = survey.trees.lower_bound({{id, 0}});
+    const auto leaves = survey.cut_from.lower_bound({{id, 0}, 0});
+    description.refined = (tree != survey.trees.end() && tree->first.of.dataset == id) ||
+                          (leaves != survey.cut_from.end() && leaves->first.first.dataset == id);
     geometry.origin = given->origin;
     geometry.spacing = given->spacing;
     validate(description);

@@ -9,7 +9,7 @@ using testing::ElementsAre;
 
 constexpr TimestepKey kKey{7, 0};
 
-BlockTable three_blocks() { return {kKey, {.shape = {48, 16, 16}, .block = 16}, 1}; }
+BlockTable three_blocks() { return {kKey, Geometry{.shape = {48, 16, 16}, .block = 16}, 1}; }
 
 TEST(FoundBlocks, OneCopyIsEnoughAndTheRecordStands) {
   BlockTable table = three_blocks();

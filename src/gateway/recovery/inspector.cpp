@@ -4,6 +4,7 @@
 
 #include "catalog/records/recovering.h"
 #include "gateway/recovery/missing_holders.h"
+#include "gateway/recovery/recover_trees.h"
 #include "gateway/recovery/survey.h"
 
 namespace dlvr {
@@ -28,7 +29,8 @@ Async<bool> has_more_than_catalog(Context& context, HolderId holder) {
     std::ranges::copy_if(receipts, std::back_inserter(unrecorded), is_unrecorded);
   }
   const auto has_more = [&] {
-    return has_newer_datasets(replica.directory(), survey) || std::ranges::any_of(unrecorded, is_unrecorded);
+    return has_newer_datasets(replica.directory(), survey) || has_forgotten_trees(replica, survey) ||
+           std::ranges::any_of(unrecorded, is_unrecorded);
   };
   if (!has_more()) co_return false;
   co_await context.catalog.catch_up();

@@ -468,7 +468,7 @@ class History {
     }
     for (const auto& [id, of_dataset] : copies) {
       show_sign(&catalog_.datasets.at(id));
-      const BlockTable unsaved({id, 0}, {.shape = {16 * kBlocks, 16, 16}, .block = 16}, 1);
+      const BlockTable unsaved({id, 0}, Geometry{.shape = {16 * kBlocks, 16, 16}, .block = 16}, 1);
       for (const FoundBlock& block : choose_blocks(unsaved, of_dataset, {}).clear)
         catalog_.blocks[{id, block.block}] = block.fingerprint;
     }

@@ -13,6 +13,7 @@
 #include "gateway/recovery/found_blocks.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_datasets.h"
+#include "gateway/recovery/recover_trees.h"
 
 namespace dlvr {
 namespace {
@@ -30,7 +31,6 @@ class TimestepRecovery {
                    RecoveryReport& report)
       : context_(context),
         dataset_(std::move(dataset)),
-        geometry_(dataset_->description.geometry),
         key_{dataset_->id, timestep},
         survey_(survey),
         report_(report) {}
@@ -39,6 +39,7 @@ class TimestepRecovery {
     const std::vector<HolderId>& holders = survey_.datasets.at(key_.dataset).timesteps.at(key_.timestep);
     std::vector<FoundCopy> copies = co_await list(holders);
     const BlockTable before = co_await context_.block_table(dataset_, key_.timestep);
+    if (!before.has_tree()) co_return;  // Its dataset has been closed or deleted meanwhile.
     const auto choose = [&] {
       return choose_blocks(before, std::move(copies), survey_.superseded, survey_.refused, survey_.preferred);
     };
@@ -53,13 +54,13 @@ class TimestepRecovery {
     if (!may_lack_blocks_) std::erase_if(found.clear, is_cut_short);
     put_off_unproven(found.clear);
 
-    co_await examine(found.clear);
+    co_await examine(before.tree(), found.clear);
     co_await record(std::move(found.clear), holders, permit);
 
     const BlockTable after = co_await context_.block_table(dataset_, key_.timestep);
     if (after.is_complete() || is_deleted()) co_return;
     report_.warnings.push_back(
-        fmt::format("{}: {} of its {} blocks are saved", title(), after.proven_count(), geometry_.block_count()));
+        fmt::format("{}: {} of its {} blocks are saved", title(), after.proven_count(), after.block_count()));
   }
 
  private:
@@ -190,12 +191,12 @@ class TimestepRecovery {
   }
 
   // Takes out the blocks that holders cannot read, or disagree on.
-  Async<> examine(std::vector<FoundBlock>& blocks) {
+  Async<> examine(BlockTree tree, std::vector<FoundBlock>& blocks) {
     std::vector<HeldBlock> held;
     held.reserve(blocks.size());
     for (const FoundBlock& block : blocks) held.push_back({{key_, block.block, block.fingerprint}, block.holders});
     const std::function on_failure = [this](HolderId holder) { note_absent(context_, holder, report_); };
-    heard_ = co_await examine_blocks(context_.roster, geometry_, std::move(held), on_failure);
+    heard_ = co_await examine_blocks(context_.roster, tree, std::move(held), on_failure);
     std::vector<BlockId> unreadable, disputed;
     std::erase_if(blocks, [&](const FoundBlock& block) {
       if (heard_.verdict(block.block)) return false;
@@ -227,7 +228,6 @@ class TimestepRecovery {
 
   Context& context_;
   const DatasetPtr dataset_;
-  const Geometry geometry_;
   const TimestepKey key_;
   HolderSurvey& survey_;
   RecoveryReport& report_;
@@ -273,6 +273,7 @@ Async<> recover_blocks(Context& context, const Permit& permit, HolderSurvey& sur
           fmt::format("{}: holders have blocks of timestep {}, but no description that has it", name, timestep));
     }
   }
+  co_await recover_trees(context, permit, survey, is_asked, report);
   const std::vector<TimestepKey> open = open_timesteps(context.catalog.replica(), survey);
   report.timesteps = open.size();
   const std::function recover = [&](size_t i) -> Async<> {

@@ -41,7 +41,9 @@ Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   for (const DatasetId dataset : notes.unreadable) survey.unreadable_notes.emplace(holder, dataset);
   for (const wire::TimestepDigest& digest : inventory.digests()) {
     survey.datasets[digest.of().dataset()].timesteps[digest.of().timestep()].push_back(holder);
+    if (digest.tree() != 0) survey.cut_from[{from_wire(digest.of()), holder}] = digest.tree();
   }
+  for (const wire::TreeKey& tree : inventory.trees()) survey.trees[from_wire(tree)].push_back(holder);
   survey.answered.push_back(holder);
 }
 

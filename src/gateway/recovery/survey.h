@@ -28,6 +28,8 @@ struct HolderSurvey {
   uint64_t generation = 0;         // In which it began.
   HolderId preferred = kNoHolder;  // See RecoveryChoices.
   std::map<DatasetId, OfDataset> datasets;
+  std::map<TreeKey, std::vector<HolderId>> trees;                 // The holders that have a note of each.
+  std::map<std::pair<TimestepKey, HolderId>, uint64_t> cut_from;  // The digest of its blocks' tree, unless that is 0.
   std::set<BlockKey> superseded, refused;
   std::set<std::pair<HolderId, BlockKey>> withdrawn;  // Other holders' copies of that content may have been saved.
   std::set<std::pair<HolderId, DatasetId>> unreadable_notes;

@@ -75,7 +75,7 @@ class TimestepCopier {
     if (!layout.lead) layout.lead = from;  // The source's holders need no network.
     wire::CopyBlocks order;
     *order.mutable_to() = to_wire(target_.key());
-    *order.mutable_geometry() = to_wire(target_.geometry());
+    *order.mutable_geometry() = to_wire(from.tree());
     *order.mutable_from() = sources_of(context_, from, blocks, others);
     for (const BlockId block : blocks) {
       if (const VoxelHash hash = from.hash_of(from.key_of(block)); hash != kNoVoxelHash)

@@ -21,10 +21,10 @@ constexpr Duration kTick = std::chrono::milliseconds(100), kListingPatience = st
 // never for one that is busy: those would slow each other until every holder made every cube.
 constexpr Duration kPatience = std::chrono::seconds(30);
 
-int edge_to_make(const DatasetEntry& dataset) {
+int edge_to_make(const BlockTable& table) {
   constexpr int kMostVoxels = 256;
-  int edge = std::min(dataset.cluster_edge, kMostVoxels / dataset.description.geometry.block);
-  while (dataset.cluster_edge % edge != 0) --edge;
+  int edge = std::min(table.cluster_edge(), kMostVoxels / table.geometry().block);
+  while (table.cluster_edge() % edge != 0) --edge;
   return edge;
 }
 
@@ -55,7 +55,7 @@ wire::DerivationInput sources_of(Context& context, const BlockTable& table, std:
 Async<OtherSources> find_sources(Context& context, const BlockTable& table, std::span<const BlockId> blocks) {
   wire::BlockSet keys;
   for (const BlockId block : blocks) add_key(keys, table.key_of(block));
-  return find_copies(context, table.geometry(), std::move(keys));
+  return find_copies(context, table.tree(), std::move(keys));
 }
 
 bool has_spare(const BlockTable& table, BlockId block, std::span<const HolderId> holders) {
@@ -66,7 +66,7 @@ Async<std::set<BlockId>> blocks_without_copies(Context& context, BlockTable tabl
   std::set<BlockId> lost;
   const auto sort_by_holder = [&] {
     std::map<HolderId, wire::ConfirmBlocks> by_holder;
-    for (BlockId block = 0; block < table.geometry().block_count(); ++block) {
+    for (BlockId block = 0; block < table.block_count(); ++block) {
       if (!is_saved(table.replicas()[block])) continue;
       lost.insert(lost.end(), block);
       for (const HolderId holder : table.replicas()[block])
@@ -79,7 +79,7 @@ Async<std::set<BlockId>> blocks_without_copies(Context& context, BlockTable tabl
     const HolderId holder = questions[n].first;
     wire::ConfirmBlocks& question = questions[n].second;
     if (!context.node.fleet().is_live(holder)) co_return;
-    *question.mutable_geometry() = to_wire(table.geometry());
+    *question.mutable_geometry() = to_wire(table.tree());
     try {
       const auto reply = co_await context.roster.call<wire::Lacking>(holder, question, Lane::control, kListingPatience);
       const std::set<BlockId> lacking(reply.message.blocks().begin(), reply.message.blocks().end());
@@ -106,7 +106,10 @@ struct CubeMaker::Attempt {
 };
 
 CubeMaker::CubeMaker(Context& context, UploadTarget target)
-    : context_(context), target_(std::move(target)), edge_(edge_to_make(*target_.dataset)) {}
+    : context_(context),
+      target_(std::move(target)),
+      at_start_(context.catalog.replica().block_table(*target_.dataset, target_.timestep)),
+      edge_(edge_to_make(at_start_)) {}
 
 // One job tells of the progress, and each of the others makes one cube at a time.
 Async<> CubeMaker::for_each_cube(std::function<Async<>(CubeId)> make, Tick tick) {
@@ -146,7 +149,7 @@ Replicas CubeMaker::places_for(CubeId cube, const Layout& layout, const BlockTab
   for (const BlockId block : blocks) {
     if (lost.contains(block)) return table.replicas()[block];
   }
-  const Cubes placed(target_.geometry(), target_.dataset->cluster_edge);
+  const Cubes placed(table.tree(), table.cluster_edge());
   return layout.preferred_replicas(table, placed, placed.of(blocks.front()));
 }
 
@@ -165,7 +168,7 @@ Async<uint64_t> CubeMaker::make_on(std::shared_ptr<Attempt> attempt, HolderId ho
 
 Async<> CubeMaker::send_and_record(CubeId cube, std::vector<BlockId> blocks, Replicas preferred, Send send) {
   const auto attempt = std::make_shared<Attempt>(Attempt{std::move(send), blocks});
-  const size_t bytes = blocks.size() * block_bytes(target_.geometry());
+  const size_t bytes = blocks.size() * block_bytes(at_start_.tree());
   const auto writer = std::make_shared<ReplicaWriter>(context_, std::bind_front(make_on, attempt), bytes, preferred,
                                                       seed_of(target_.key(), cube), kPatience);
   const std::stop_callback on_failure(failure_.get_token(), [&] { writer->give_up(); });

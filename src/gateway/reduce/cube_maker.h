@@ -30,6 +30,7 @@ Async<std::set<BlockId>> blocks_without_copies(Context& context, BlockTable tabl
 
 class CubeMaker {
  public:
+  // A refined timestep's tree must be on record.
   CubeMaker(Context& context, UploadTarget target);
 
   // A holder makes a cube in memory, so these may be parts of the cubes that are placed whole.
@@ -64,8 +65,9 @@ class CubeMaker {
 
   Context& context_;
   const UploadTarget target_;
+  const BlockTable at_start_;
   const int edge_;
-  const Cubes cubes_{target_.geometry(), edge_};
+  const Cubes cubes_{at_start_.tree(), edge_};
   CubeId next_ = 0, done_ = 0;
   int under_way_ = 0;
   Signal ended_;

@@ -120,6 +120,7 @@ class Reducer {
       std::optional<DatasetId> id;
       if (request_.input_ids.contains(name)) id = request_.input_ids.at(name);
       datasets_.push_back(co_await find_same_dataset(context_, name, id, last));
+      require_uniform(datasets_.back()->description, "reductions");
     }
     if (timesteps_.empty()) {
       co_await find_ready_timesteps();

@@ -8,6 +8,7 @@
 #include "common/net/time_slice.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
+#include "gateway/cluster/tree_notes.h"
 #include "gateway/repair/homes.h"
 
 namespace dlvr {
@@ -24,6 +25,7 @@ using Digests = std::map<TimestepKey, std::vector<uint64_t>>;  // By holder.
 Async<Audit> list_mismatches(Context& context, HolderId holder, const Digests& recorded) {
   wire::TakeInventory request;
   const wire::Inventory totals = co_await context.roster.take_inventory(holder, request);
+  co_await give_lacking_trees(context, holder, totals);
   const Directory& directory = context.catalog.directory();
   Audit audit;
   std::map<TimestepKey, uint64_t> differences;

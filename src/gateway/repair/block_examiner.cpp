@@ -22,7 +22,7 @@ bool lacks_facts(const BlockTable& table) { return table.lacks_hashes() || !tabl
 std::vector<HeldBlock> blocks_to_read(const Roster& roster, const BlockTable& table, uint32_t page, bool needs_sums) {
   std::vector<HeldBlock> blocks;
   const BlockId first = page * kPageBlocks;
-  for (BlockId block = first; block < first + page_size(table.geometry().block_count(), page); ++block) {
+  for (BlockId block = first; block < first + page_size(table.block_count(), page); ++block) {
     if (!is_saved(table.replicas()[block])) continue;
     HeldBlock& held = blocks.emplace_back(HeldBlock{table.key_of(block)});
     std::ranges::copy_if(table.replicas()[block], std::back_inserter(held.holders),
@@ -37,7 +37,7 @@ std::vector<HeldBlock> blocks_to_read(const Roster& roster, const BlockTable& ta
 
 Async<> examine_page(Context& context, DatasetPtr dataset, const BlockTable& table, uint32_t page, bool needs_sums) {
   const std::vector<HeldBlock> blocks = blocks_to_read(context.roster, table, page, needs_sums);
-  const Testimonies heard = co_await examine_blocks(context.roster, table.geometry(), blocks, nullptr);
+  const Testimonies heard = co_await examine_blocks(context.roster, table.tree(), blocks, nullptr);
   std::vector<BlockChange> changes;
   SeamSums seams;
   for (const HeldBlock& held : blocks) {
@@ -48,7 +48,7 @@ Async<> examine_page(Context& context, DatasetPtr dataset, const BlockTable& tab
     changes.push_back(
         {.block = packed->block, .fingerprint = packed->fingerprint, .hash = packed->hash, .adds_hash = true});
   }
-  if (needs_sums && seams.blocks == page_size(table.geometry().block_count(), page))
+  if (needs_sums && seams.blocks == page_size(table.block_count(), page))
     changes.push_back({.block = page * kPageBlocks, .seams = seams, .sums_page = true});
   if (!changes.empty()) co_await context.writer.write(dataset, table.key().timestep, std::move(changes));
 }
@@ -61,7 +61,7 @@ Async<> examine_timestep(Context& context, DatasetPtr dataset, uint32_t timestep
     co_await examine_page(context, dataset, table, page, std::ranges::binary_search(unsummed, page));
     co_await slice.yield_if_spent();
   };
-  co_await for_each_index(page_count(table.geometry().block_count()), kPagesAtOnce, examine);
+  co_await for_each_index(page_count(table.block_count()), kPagesAtOnce, examine);
 }
 
 }  // namespace

@@ -193,7 +193,7 @@ Async<std::vector<BlockChange>> Director::fetch(const CopyJob& job, const Datase
   const BlockTable* block_table = dataset ? context_.catalog.replica().find(job.of) : nullptr;
   if (!block_table) throw Fault(FaultKind::not_found, "no_such_dataset", "the dataset has been deleted");
   wire::FetchBlocks order;
-  *order.mutable_geometry() = to_wire(dataset->description.geometry);
+  *order.mutable_geometry() = to_wire(block_table->tree());
   order.set_grant(context_.grant(job.of, wire::StorageGrant::READ));
   wire::SourcedBlocks& wanted = *order.add_wanted();
   for (const HolderId source : job.sources) *wanted.add_sources() = context_.roster.source(source);

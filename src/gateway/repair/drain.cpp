@@ -141,7 +141,7 @@ using Spreads = std::map<BlockId, Spread>;
 using BlocksByHolder = std::map<HolderId, std::set<BlockId>>;
 
 // Adds to `relied_on` the holders that stay, with those that they list.
-Async<Spreads> find_spreads(Roster& roster, HolderId leaver, Geometry geometry, const std::vector<BlockKey>& copies,
+Async<Spreads> find_spreads(Roster& roster, HolderId leaver, BlockTree tree, const std::vector<BlockKey>& copies,
                             BlocksByHolder& relied_on) {
   Spreads spreads;
   wire::BlockSet all;
@@ -155,7 +155,7 @@ Async<Spreads> find_spreads(Roster& roster, HolderId leaver, Geometry geometry, 
   }
   const std::function ask = [&](size_t n) -> Async<> {
     const Roster::Member& other = *others[n];
-    const std::set<BlockId> lacking = co_await roster.lacking(other.id(), geometry, all);
+    const std::set<BlockId> lacking = co_await roster.lacking(other.id(), tree, all);
     for (auto& [block, spread] : spreads) {
       if (lacking.contains(block)) continue;
       spread.copies += other.draining || spread.groups.insert(other.group).second;
@@ -167,11 +167,11 @@ Async<Spreads> find_spreads(Roster& roster, HolderId leaver, Geometry geometry, 
 }
 
 // Gives the blocks that the heir still lacks.
-Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId heir, Geometry geometry,
+Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId heir, BlockTree tree,
                                  std::vector<BlockKey> copies, Time until) {
   Roster& roster = context.roster;
   const TimestepKey of = copies.front().of;
-  const size_t batch_size = blocks_for_each_call(geometry);
+  const size_t batch_size = blocks_for_each_call(tree);
   co_await hand_on_note(context, leaver, heir, of.dataset);
   wire::ReadReceipts question;
   *question.mutable_of() = to_wire(of);
@@ -182,7 +182,7 @@ Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId hei
   std::set<BlockId> lacking;
   while (!copies.empty() && Clock::now() < until) {
     wire::FetchBlocks fetch;
-    *fetch.mutable_geometry() = to_wire(geometry);
+    *fetch.mutable_geometry() = to_wire(tree);
     fetch.set_grant(context.grant(of, wire::StorageGrant::READ));
     wire::SourcedBlocks& wanted = *fetch.add_wanted();
     *wanted.add_sources() = roster.source(leaver);
@@ -195,7 +195,7 @@ Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId hei
     }
     // First, since a copy that has arrived is not handed on again.
     if (!proof.again().empty()) co_await roster.call<wire::ReceiptsKept>(heir, proof, Lane::bulk, kCallTimeout);
-    const Duration timeout = transfer_time(wanted.blocks().blocks_size() * block_bytes(geometry));
+    const Duration timeout = transfer_time(wanted.blocks().blocks_size() * block_bytes(tree));
     const auto reply = co_await roster.call<wire::Lacking>(heir, fetch, Lane::bulk, timeout);
     lacking.insert(reply.message.blocks().begin(), reply.message.blocks().end());
   }
@@ -206,7 +206,7 @@ Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId hei
 // A leaver's copies of one timestep that are on no record.
 struct Legacy {
   std::vector<BlockKey> copies;
-  Geometry geometry;
+  BlockTree tree;
   Spreads spreads;
   BlocksByHolder relied_on;
 };
@@ -214,14 +214,15 @@ struct Legacy {
 Async<> survey_legacy(Roster& roster, HolderId leaver, Legacy& legacy) {
   wire::AskGeometry question;
   question.set_dataset(legacy.copies.front().of.dataset);
+  question.set_timestep(legacy.copies.front().of.timestep);
   try {
     const auto answer = co_await roster.call<wire::Geometry>(leaver, question, Lane::bulk, kCallTimeout);
-    legacy.geometry = from_wire(answer.message);
+    legacy.tree = tree_from_wire(answer.message);
   } catch (const Fault& fault) {
     if (fault.kind != FaultKind::not_found) throw;
     throw Fault(FaultKind::unavailable, "catalog_changed", "a dataset has left the holder's disk meanwhile");
   }
-  legacy.spreads = co_await find_spreads(roster, leaver, legacy.geometry, legacy.copies, legacy.relied_on);
+  legacy.spreads = co_await find_spreads(roster, leaver, legacy.tree, legacy.copies, legacy.relied_on);
 }
 
 size_t count_short(const Spreads& spreads) {
@@ -231,17 +232,17 @@ size_t count_short(const Spreads& spreads) {
 // Has holders in groups that lack them keep these copies, off the record.
 Async<> hand_on(Context& context, const Roster::Member& leaver, Legacy& legacy, Time until) {
   const std::vector<BlockKey>& copies = legacy.copies;
-  const Geometry& geometry = legacy.geometry;
+  const BlockTree& tree = legacy.tree;
   Spreads& spreads = legacy.spreads;
   std::string problem = "none that is up has room";
-  for (const Candidate& heir : heirs_of(context.roster, leaver, copies.front().of, block_bytes(geometry))) {
+  for (const Candidate& heir : heirs_of(context.roster, leaver, copies.front().of, block_bytes(tree))) {
     std::vector<BlockKey> wanted;
     std::ranges::copy_if(copies, std::back_inserter(wanted), [&](const BlockKey& key) {
       return spreads[key.block].is_short() && !spreads[key.block].groups.contains(heir.group);
     });
     if (wanted.empty() || Clock::now() >= until) continue;
     try {
-      const std::set<BlockId> lacking = co_await hand_to(context, leaver.id(), heir.id, geometry, wanted, until);
+      const std::set<BlockId> lacking = co_await hand_to(context, leaver.id(), heir.id, tree, wanted, until);
       for (const BlockKey& key : wanted) {
         if (lacking.contains(key.block)) continue;
         spreads[key.block].groups.insert(heir.group);
@@ -263,12 +264,12 @@ Async<size_t> count_unreadable(Roster& roster, const Legacy& legacy) {
   const std::function read = [&](size_t n) -> Async<> {
     for (auto key = legacy.copies.begin(); key != legacy.copies.end();) {
       wire::BlockSet batch;
-      for (; key != legacy.copies.end() && std::cmp_less(batch.blocks_size(), blocks_for_each_call(legacy.geometry));
+      for (; key != legacy.copies.end() && std::cmp_less(batch.blocks_size(), blocks_for_each_call(legacy.tree));
            ++key) {
         if (holders[n].second.contains(key->block)) add_key(batch, *key);
       }
       if (batch.blocks().empty()) continue;
-      unreadable.merge(co_await read_back(roster, holders[n].first, legacy.geometry, batch, kCallTimeout));
+      unreadable.merge(co_await read_back(roster, holders[n].first, legacy.tree, batch, kCallTimeout));
     }
   };
   co_await for_each_index(holders.size(), kHoldersAtOnce, read);

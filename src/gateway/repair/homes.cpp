@@ -39,7 +39,7 @@ std::vector<BlockKey> take(std::vector<BlockKey>& copies, const Blocks& blocks) 
 
 Async<std::vector<BlockKey>> take_unconfirmed(Context& context, BlockTable block_table, std::vector<BlockKey>& copies) {
   const Question lists = [&](HolderId home, wire::BlockSet blocks) {
-    return context.roster.lacking(home, block_table.geometry(), std::move(blocks));
+    return context.roster.lacking(home, block_table.tree(), std::move(blocks));
   };
   const Blocks lacking = co_await ask_homes(block_table, copies, lists);
   co_return take(copies, lacking);
@@ -48,13 +48,13 @@ Async<std::vector<BlockKey>> take_unconfirmed(Context& context, BlockTable block
 Async<std::vector<BlockKey>> take_unread(Context& context, BlockTable block_table, std::vector<BlockKey>& copies,
                                          Time until) {
   const Question reads = [&](HolderId home, wire::BlockSet blocks) {
-    const Duration patience = transfer_time(blocks.blocks_size() * block_bytes(block_table.geometry()));
-    return read_back(context.roster, home, block_table.geometry(), std::move(blocks), patience);
+    const Duration patience = transfer_time(blocks.blocks_size() * block_bytes(block_table.tree()));
+    return read_back(context.roster, home, block_table.tree(), std::move(blocks), patience);
   };
   Blocks unread;
   std::span<const BlockKey> rest = copies;
   while (!rest.empty() && Clock::now() < until) {
-    const auto batch = rest.first(std::min(rest.size(), blocks_for_each_call(block_table.geometry())));
+    const auto batch = rest.first(std::min(rest.size(), blocks_for_each_call(block_table.tree())));
     Blocks lacking = co_await ask_homes(block_table, batch, reads);
     unread.merge(lacking);
     rest = rest.subspan(batch.size());

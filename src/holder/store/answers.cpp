@@ -41,22 +41,22 @@ Time spare_from(const Store& store, const wire::DropData& request) {
 }  // namespace
 
 wire::Lacking confirm_blocks(Store& store, const wire::ConfirmBlocks& request) {
-  const Geometry geometry = from_wire(request.geometry());
+  const BlockTree tree = tree_from_wire(request.geometry());
   const Time now = Clock::now();
   wire::Lacking lacking;
   for (const BlockKey& key : from_wire(request.blocks())) {
-    if (!store.confirm(key, geometry, now)) lacking.add_blocks(key.block);
+    if (!store.confirm(key, tree, now)) lacking.add_blocks(key.block);
   }
   return lacking;
 }
 
 wire::Lacking read_back_blocks(Store& store, const wire::ReadBackBlocks& request, const Pace& pace) {
-  const Geometry geometry = from_wire(request.confirm().geometry());
+  const BlockTree tree = tree_from_wire(request.confirm().geometry());
   const std::vector<BlockKey> keys = from_wire(request.confirm().blocks());
   const std::set<BlockKey> whole = store.find_whole(keys, pace);
   const auto reads_back = [&](const BlockKey& key) {
     try {
-      return store.confirm(key, geometry, Clock::now()) && (whole.contains(key) || store.verify(key, pace));
+      return store.confirm(key, tree, Clock::now()) && (whole.contains(key) || store.verify(key, pace));
     } catch (const Fault&) {
       return false;
     }
@@ -69,20 +69,20 @@ wire::Lacking read_back_blocks(Store& store, const wire::ReadBackBlocks& request
 }
 
 void put_blocks(Store& store, const wire::PutBlocks& request, std::span<const std::byte> voxels, const Pace& pace) {
-  const Geometry geometry = from_wire(request.geometry());
+  const BlockTree tree = tree_from_wire(request.geometry());
   const size_t total_bytes = voxels.size();
   BytePace progress(pace);
   std::vector<NewItem> items;
   Voxels decoded;
   for (const wire::BlockCopy& copy : request.copies()) {
-    require_wire(copy.block() < geometry.block_count(), "block");
-    const CodedCopy coded(geometry, IndexBox::of(geometry.block_at(copy.block())), copy, 0, kCoarsest, voxels);
+    require_wire(copy.block() < tree.leaf_count(), "block");
+    const CodedCopy coded(tree, tree.leaf(copy.block()), copy, 0, kCoarsest, voxels);
     for (Level level = 0; level < kLevels; ++level) coded.decode(level, decoded);
     items.push_back({{copy.block(), 0, coded.checksums()}, coded.levels(), true});
     progress.reached(total_bytes - voxels.size());
   }
   require_wire(voxels.empty(), "attachment");
-  store.put(from_wire(request.of()), geometry, items, Clock::now(), pace);
+  store.put(from_wire(request.of()), tree, items, Clock::now(), pace);
 }
 
 size_t bytes_to_read(const Store& store, const wire::ReadBlocks& request) {
@@ -133,6 +133,10 @@ wire::Inventory take_inventory(const Store& store, const wire::TakeInventory& re
   inventory.mutable_dataset_bytes()->insert(usage.dataset_bytes.begin(), usage.dataset_bytes.end());
   // They count for no bytes, but must go when their dataset is deleted.
   for (const DatasetId dataset : store.datasets_with_damage()) inventory.mutable_dataset_bytes()->insert({dataset, 0});
+  for (const TreeKey& tree : store.trees().list()) {
+    inventory.mutable_dataset_bytes()->insert({tree.of.dataset, 0});
+    *inventory.add_trees() = to_wire(tree);
+  }
 
   std::map<TimestepKey, wire::BlockSet*> lists;
   for (const wire::TimestepKey& of : request.list()) {
@@ -144,6 +148,7 @@ wire::Inventory take_inventory(const Store& store, const wire::TakeInventory& re
     if (!digest || from_wire(digest->of()) != key.of) {
       digest = inventory.add_digests();
       *digest->mutable_of() = to_wire(key.of);
+      digest->set_tree(store.tree_of(key));
     }
     digest->set_count(digest->count() + 1);
     digest->set_digest(digest->digest() + digest_term(key.block, key.fingerprint));

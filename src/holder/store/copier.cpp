@@ -42,9 +42,9 @@ size_t calls_in_flight(const Geometry& geometry, Level finest,
   return std::clamp<uint64_t>(kBytesInFlight / bytes, 2, kMostCallsInFlight);
 }
 
-std::vector<BlockKey> keys_within(const wire::BlockSet& set, const TimestepKey& of, const Geometry& geometry) {
+std::vector<BlockKey> keys_within(const wire::BlockSet& set, const TimestepKey& of, const BlockTree& tree) {
   std::vector<BlockKey> keys = from_wire(set);
-  for (const BlockKey& key : keys) require_wire(key.of == of && key.block < geometry.block_count(), "block");
+  for (const BlockKey& key : keys) require_wire(key.of == of && key.block < tree.leaf_count(), "block");
   return keys;
 }
 
@@ -73,26 +73,24 @@ Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order, std::stop_tok
   wire::Lacking lacking;
   if (order.wanted().empty()) co_return lacking;
   const TimestepKey of = from_wire(order.wanted(0).blocks().of());
-  const Geometry geometry = from_wire(order.geometry());
+  const BlockTree tree = tree_from_wire(order.geometry());
   Store& store = workers_.store;
-  const auto save = [&](std::span<const NewItem> items) {
-    store.put(of, geometry, items, Clock::now(), workers_.pace);
-  };
-  const Gathering gathering{geometry, 0, order.grant(), stop, check_index, save, order.hashes()};
+  const auto save = [&](std::span<const NewItem> items) { store.put(of, tree, items, Clock::now(), workers_.pace); };
+  const Gathering gathering{tree, 0, order.grant(), stop, check_index, save, order.hashes()};
   const auto fetch_set = [&](size_t n) -> Async<> {
     const wire::SourcedBlocks& set = order.wanted(n);
-    std::vector<BlockKey> keys = keys_within(set.blocks(), of, geometry);
+    std::vector<BlockKey> keys = keys_within(set.blocks(), of, tree);
     const auto leave_out_held = [&] {
       const std::set<BlockKey> whole = store.find_whole(keys, workers_.pace);
       std::erase_if(keys, [&](const BlockKey& key) {
-        return store.confirm(key, geometry, Clock::now()) && (whole.contains(key) || store.verify(key, workers_.pace));
+        return store.confirm(key, tree, Clock::now()) && (whole.contains(key) || store.verify(key, workers_.pace));
       });
     };
     co_await workers_.read(leave_out_held);
     keys = co_await gather(gathering, std::move(keys), set.sources());
     for (const BlockKey& key : keys) lacking.add_blocks(key.block);
   };
-  co_await for_each_index(order.wanted_size(), calls_in_flight(geometry, 0, order.wanted()), fetch_set);
+  co_await for_each_index(order.wanted_size(), calls_in_flight(tree.geometry(), 0, order.wanted()), fetch_set);
   co_return lacking;
 }
 
@@ -100,14 +98,14 @@ Async<wire::MadeBlocks> Copier::duplicate(const wire::CopyBlocks& order, std::st
   // If all orders began at once, none would end before the gateway took this holder for stuck.
   constexpr size_t kOrdersAtOnce = 2;
   const std::shared_ptr<void> turn = co_await duplicating_.take(0, kOrdersAtOnce);
-  const Geometry geometry = from_wire(order.geometry());
+  const BlockTree tree = tree_from_wire(order.geometry());
   BlockLevels levels;
   std::map<BlockId, PackedBlock> described;
   const auto describe = [&](const CodedCopy& coded, BlockId block, const Voxels& level) {
     check_index(coded, block, level);
     levels[level.level] = level;
     if (level.level < kCoarsest) return;
-    PackedBlock packed = describe_block(geometry, block, std::exchange(levels, {}));
+    PackedBlock packed = describe_block(tree, block, std::exchange(levels, {}));
     packed.fingerprint = fingerprint_of(coded.checksums());
     const auto hash = order.hashes().find(block);
     require_wire(hash == order.hashes().end() || voxel_hash_from_wire(hash->second) == packed.hash,
@@ -115,16 +113,16 @@ Async<wire::MadeBlocks> Copier::duplicate(const wire::CopyBlocks& order, std::st
     described[block] = packed;
   };
   const auto save = [&](std::span<const NewItem> items) {
-    workers_.store.put(from_wire(order.to()), geometry, items, Clock::now(), workers_.pace);
+    workers_.store.put(from_wire(order.to()), tree, items, Clock::now(), workers_.pace);
   };
-  const Gathering gathering{geometry, 0, order.from().grant(), stop, describe, save};
+  const Gathering gathering{tree, 0, order.from().grant(), stop, describe, save};
   for (const wire::SourcedBlocks& set : order.from().blocks()) {
     Sources sources;
     sources.Add()->set_name(endpoint_.identity().name);
     for (const wire::Source& source : set.sources()) {
       if (source.name() != endpoint_.identity().name) *sources.Add() = source;
     }
-    std::vector<BlockKey> keys = keys_within(set.blocks(), from_wire(set.blocks().of()), geometry);
+    std::vector<BlockKey> keys = keys_within(set.blocks(), from_wire(set.blocks().of()), tree);
     keys = co_await gather(gathering, std::move(keys), sources);
     if (!keys.empty()) throw no_source();
   }
@@ -192,7 +190,7 @@ Async<> Copier::copy(const wire::CopyRegion& order, std::stop_token stop) {
 
 void Copier::take_wanted(const Gathering& gathering, const Parcel<wire::BlockCopies>& answer,
                          std::vector<BlockKey>& keys) {
-  const Geometry& geometry = gathering.geometry;
+  const BlockTree& tree = gathering.tree;
   std::vector<NewItem> items;
   auto voxels = answer.attachment.bytes();
   Voxels decoded;
@@ -200,8 +198,7 @@ void Copier::take_wanted(const Gathering& gathering, const Parcel<wire::BlockCop
     for (const wire::BlockCopy& copy : answer.message.copies()) {
       const auto key = std::ranges::find(keys, copy.block(), &BlockKey::block);
       require_wire(key != keys.end(), "block");
-      const CodedCopy coded(geometry, IndexBox::of(geometry.block_at(key->block)), copy, gathering.finest, kCoarsest,
-                            voxels);
+      const CodedCopy coded(tree, tree.leaf(key->block), copy, gathering.finest, kCoarsest, voxels);
       require_wire(key->fingerprint == fingerprint_of(coded.checksums()), "fingerprint");
       const auto hash = gathering.hashes.find(key->block);
       VoxelHasher hasher;
@@ -222,7 +219,7 @@ void Copier::take_wanted(const Gathering& gathering, const Parcel<wire::BlockCop
 
 Async<std::vector<BlockKey>> Copier::gather(const Gathering& gathering, std::vector<BlockKey> keys,
                                             const Sources& sources) {
-  const size_t batch_size = blocks_per_batch(gathering.geometry, gathering.finest);
+  const size_t batch_size = blocks_per_batch(gathering.tree.geometry(), gathering.finest);
   std::vector<BlockKey> lacking;
   int first_source = 0;  // The last one that gave all it was asked for, so that a dead one is waited for only once.
   for (size_t first = 0; first < keys.size(); first += batch_size) {
@@ -244,7 +241,7 @@ Async<std::vector<BlockKey>> Copier::gather_batch(const Gathering& gathering, st
   request.set_finest(gathering.finest);
   request.set_coarsest(kCoarsest);
   request.set_grant(gathering.grant);
-  const uint64_t bytes = keys.size() * block_bytes(gathering.geometry, gathering.finest);
+  const uint64_t bytes = keys.size() * block_bytes(gathering.tree.geometry(), gathering.finest);
   const uint64_t peak_bytes = bytes + bytes / keys.size();  // One at a time is decoded.
   const auto room = co_await memory_.take(peak_bytes);
   require_not_stopped(gathering.stop);

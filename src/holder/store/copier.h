@@ -23,7 +23,7 @@ class Copier {
  private:
   // Levels `finest` to 3 of blocks. Both functions run on a worker thread, and get only what matches its fingerprint.
   struct Gathering {
-    Geometry geometry;
+    BlockTree tree;
     Level finest;
     std::string grant;
     std::stop_token stop;

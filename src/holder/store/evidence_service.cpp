@@ -17,10 +17,19 @@ bool may_have_unreadable_copies(Store& store) {
          std::ranges::any_of(store.disk().list(), [](const std::string& name) { return name.ends_with(".damaged"); });
 }
 
-wire::Geometry geometry_of(const Store& store, DatasetId dataset) {
+wire::Geometry geometry_of(Store& store, const wire::AskGeometry& question) {
   for (const BlockKey& key : store.blocks()) {
-    if (key.of.dataset != dataset) continue;
-    if (const std::optional<Geometry> geometry = store.geometry_of(key)) return to_wire(*geometry);
+    if (key.of.dataset != question.dataset() || (question.has_timestep() && key.of.timestep != question.timestep()))
+      continue;
+    const TreeKey tree{key.of, question.has_timestep() ? store.tree_of(key) : 0};
+    const std::optional<Geometry> geometry = store.geometry_of(key);
+    if (!geometry) continue;
+    wire::Geometry answer = to_wire(*geometry);
+    if (tree.digest == 0) return answer;
+    const std::optional<wire::TreeNote> note = store.trees().read(tree);
+    if (!note) throw Fault(FaultKind::unavailable, "damaged", "the holder has no good note of that timestep's tree");
+    answer.set_splits(note->splits());
+    return answer;
   }
   throw Fault(FaultKind::not_found, "absent", "the holder has no block of that dataset");
 }
@@ -39,17 +48,17 @@ std::set<DatasetId> outdated_descriptions(const Store& store, const wire::KeepDa
 }
 
 wire::BlockSummaries summarize_blocks(StorageWorkers& workers, const wire::SummarizeBlocks& request) {
-  const Geometry geometry = from_wire(request.geometry());
+  const BlockTree tree = tree_from_wire(request.geometry());
   wire::BlockSummaries answer;
   for (const BlockKey& key : from_wire(request.blocks())) {
-    if (!workers.store.confirm(key, geometry, Clock::now())) continue;
+    if (!workers.store.confirm(key, tree, Clock::now())) continue;
     BlockLevels levels;
     try {
       for (Level level = 0; level < kLevels; ++level) levels[level] = workers.store.read(key, level);
     } catch (const Fault&) {
       continue;  // The gateway asks another holder.
     }
-    PackedBlock packed = describe_block(geometry, key.block, levels);
+    PackedBlock packed = describe_block(tree, key.block, levels);
     packed.fingerprint = key.fingerprint;
     *answer.add_blocks() = to_wire(packed);
     workers.pace();
@@ -118,7 +127,7 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
   serve<wire::SetAside>(node, workers, Work::writes,
                         [this](const auto& call) { return marks_.apply(call, std::chrono::system_clock::now()); });
   serve<wire::AskGeometry>(node, workers, Work::reads,
-                           [&workers](const auto& call) { return geometry_of(workers.store, call.dataset()); });
+                           [&workers](const auto& call) { return geometry_of(workers.store, call); });
   serve<wire::SummarizeBlocks>(node, workers, Work::reads,
                                [&workers](const auto& call) { return summarize_blocks(workers, call); });
 }

@@ -233,7 +233,7 @@ std::shared_ptr<Pack> Folder::write(PackTable table, std::span<const LevelBytes>
     disk_->remove(pack->name);
     throw;
   }
-  packs_not_in_listing_ += pack->table.items.size() > 1;
+  packs_not_in_listing_ += !pack->table.fits_in_name();
   return pack;
 }
 

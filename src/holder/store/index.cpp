@@ -39,10 +39,10 @@ StoreUsage StoreIndex::usage() const {
   return usage;
 }
 
-bool StoreIndex::confirm(const BlockKey& key, const Geometry& geometry, Time now) {
+bool StoreIndex::confirm(const BlockKey& key, const BlockTree& tree, Time now) {
   const std::lock_guard lock(mutex_);
   const auto found = index_.find(key);
-  if (found == index_.end() || !found->second.pack->table.is_cut_from(geometry)) return false;
+  if (found == index_.end() || !found->second.pack->table.is_cut_from(tree)) return false;
   found->second.recent = std::max(found->second.recent, now);
   return true;
 }
@@ -132,12 +132,12 @@ StoreIndex::Place StoreIndex::choose_twin(const ItemKey& key, Place& listed, Pla
   return other;
 }
 
-std::vector<std::shared_ptr<Pack>> StoreIndex::packs_of_several_items() const {
+std::vector<std::shared_ptr<Pack>> StoreIndex::packs_to_list() const {
   const std::lock_guard lock(mutex_);
   std::unordered_set<const Pack*> seen;
   std::vector<std::shared_ptr<Pack>> packs;
   for (const auto& [key, place] : index_) {
-    if (place.pack->table.items.size() > 1 && seen.insert(place.pack.get()).second) packs.push_back(place.pack);
+    if (!place.pack->table.fits_in_name() && seen.insert(place.pack.get()).second) packs.push_back(place.pack);
   }
   return packs;
 }

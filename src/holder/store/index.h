@@ -53,7 +53,7 @@ class StoreIndex {
     bool withdrawn = false;
 
     const PackItem& item() const { return pack->table.items[slot]; }
-    IndexBox box(Level level) const { return stored_box(pack->table.geometry, pack->table.blocks(item()), level); }
+    IndexBox box(Level level) const { return pack->table.box(slot, level); }
     uint64_t bytes(Level level) const { return pack->offset_of(slot, level + 1) - pack->offset_of(slot, level); }
     uint64_t bytes() const { return pack->offsets[slot + 1] - pack->offsets[slot]; }
   };
@@ -63,14 +63,14 @@ class StoreIndex {
   std::vector<RegionKey> regions() const;
   std::vector<ItemKey> items_of(DatasetId dataset) const;
   std::set<DatasetId> datasets_withheld() const;
-  std::vector<std::shared_ptr<Pack>> packs_of_several_items() const;
+  std::vector<std::shared_ptr<Pack>> packs_to_list() const;
   std::map<std::shared_ptr<Pack>, std::vector<ItemKey>> items_by_pack() const;
   // The listed items that are not tiled, pack by pack.
   std::vector<std::vector<ItemKey>> raw_items() const;
   StoreUsage usage() const;
 
   void listen(std::function<void(const StoreChange&)> listener);
-  bool confirm(const BlockKey& key, const Geometry& geometry, Time now);
+  bool confirm(const BlockKey& key, const BlockTree& tree, Time now);
   void withdraw(std::span<const RegionKey> regions);
   void count_damaged(uint64_t copies);
 

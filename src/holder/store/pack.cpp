@@ -11,7 +11,7 @@
 namespace dlvr {
 namespace {
 
-constexpr std::array<char, 4> kMagic{'D', 'L', 'V', 'P'};
+constexpr std::array<char, 4> kMagic{'D', 'L', 'V', 'P'}, kLeavesMagic{'D', 'L', 'V', 'L'};
 constexpr std::string_view kBlocksSuffix = ".blocks", kRegionSuffix = ".region";
 
 // Version 2 adds a region's content, and version 3 has tiles.
@@ -27,11 +27,16 @@ struct Head {
   Index3 shape{};
   int32_t block = 0;
 };
-static_assert(sizeof(Head) == kPackHeadBytes && sizeof(PackItem) == 56);
+static_assert(sizeof(Head) == kPackHeadBytes && sizeof(PackItem) == 56 && sizeof(TreeBox) == 16);
 
 constexpr size_t item_bytes(bool tiled) { return tiled ? sizeof(PackItem) : offsetof(PackItem, coded_bytes); }
 constexpr size_t size_for(size_t count, bool tiled) { return sizeof(Head) + count * item_bytes(tiled); }
-constexpr size_t size_for(const Head& head) { return size_for(head.count, head.version == kTiledVersion); }
+// The tree's digest and the boxes follow the items.
+constexpr size_t bytes_of_leaves(size_t count) { return count == 0 ? 0 : sizeof(uint64_t) + count * sizeof(TreeBox); }
+constexpr size_t size_for(const Head& head) {
+  return size_for(head.count, head.version == kTiledVersion) +
+         bytes_of_leaves(head.magic == kLeavesMagic ? head.count : 0);
+}
 
 uint64_t checksum_of(std::span<const std::byte> table) { return checksum(table.subspan(sizeof(Head::checksum))); }
 
@@ -40,8 +45,14 @@ std::optional<Head> decode_head(std::span<const std::byte> bytes) {
   if (bytes.size() < sizeof head) return {};
   std::memcpy(&head, bytes.data(), sizeof head);
   if (head.version < kRawBlocksVersion || head.version > kTiledVersion) return {};
-  if (head.magic != kMagic || head.count == 0 || head.count > kMaxPackItems) return {};
+  if ((head.magic != kMagic && head.magic != kLeavesMagic) || head.count == 0 || head.count > kMaxPackItems) return {};
   return head;
+}
+
+// Only if there are no splits.
+IndexBox blocks_in(const PackTable& table, const PackItem& item) {
+  if (item.finest == 0) return IndexBox::of(table.geometry.block_at(item.id));
+  return blocks_of(table.geometry, item.region(table.of));
 }
 
 bool makes_sense(const PackTable& table) {
@@ -50,9 +61,13 @@ bool makes_sense(const PackTable& table) {
   } catch (const Fault&) {
     return false;
   }
+  const auto is_leaf = [unsplit = BlockTree(table.geometry)](const TreeBox& box) { return unsplit.can_have(box); };
+  if (!table.leaves.empty() && (table.tree == 0 || !table.tiled || !std::ranges::all_of(table.leaves, is_leaf)))
+    return false;
+  const int64_t ids = table.tree == 0 ? table.geometry.block_count() : kMaxBlocksPerTimestep;
   return std::ranges::all_of(table.items, [&](const PackItem& item) {
     constexpr uint32_t kMostCodedBytes = 128 << 20;
-    return item.id < table.geometry.block_count() && item.finest >= 0 && item.finest < kLevels &&
+    return item.id < ids && item.finest >= 0 && item.finest < kLevels &&
            std::ranges::max(item.coded_bytes) <= kMostCodedBytes;
   });
 }
@@ -64,22 +79,23 @@ PackItem PackItem::of_region(const RegionKey& region, LevelChecksums checksums) 
   return {region.corner, region.finest, checksums};
 }
 
-IndexBox PackTable::blocks(const PackItem& item) const {
-  if (item.finest == 0) return IndexBox::of(geometry.block_at(item.id));
-  return blocks_of(geometry, item.region(of));
+IndexBox PackTable::box(size_t slot, Level level) const {
+  if (tree != 0) return BlockTree(geometry).voxels_of(leaves[slot], level, kBorder);
+  return stored_box(geometry, blocks_in(*this, items[slot]), level);
 }
 
 uint64_t PackTable::bytes(const PackItem& item, Level finest) const {
   finest = std::max<Level>(finest, item.finest);
-  if (!tiled) return stored_bytes(geometry, blocks(item), finest);
+  if (!tiled) return stored_bytes(geometry, blocks_in(*this, item), finest);
   return std::accumulate(item.coded_bytes.begin() + finest, item.coded_bytes.end(), uint64_t{0});
 }
 
-uint64_t PackTable::flags_offset() const { return size_for(items.size(), tiled); }
+uint64_t PackTable::flags_offset() const { return size_for(items.size(), tiled) + bytes_of_leaves(leaves.size()); }
 
 std::vector<std::byte> encode(const PackTable& table) {
   const uint32_t raw_version = table.items.front().finest == 0 ? kRawBlocksVersion : kRawRegionVersion;
-  const Head head{.version = table.tiled ? kTiledVersion : raw_version,
+  const Head head{.magic = table.tree == 0 ? kMagic : kLeavesMagic,
+                  .version = table.tiled ? kTiledVersion : raw_version,
                   .dataset = table.of.dataset,
                   .timestep = table.of.timestep,
                   .count = static_cast<uint32_t>(table.items.size()),
@@ -89,6 +105,11 @@ std::vector<std::byte> encode(const PackTable& table) {
   std::memcpy(bytes.data(), &head, sizeof head);
   for (size_t n = 0; n < head.count; ++n)
     std::memcpy(&bytes[size_for(n, table.tiled)], &table.items[n], item_bytes(table.tiled));
+  if (table.tree != 0) {
+    std::byte* const end = &bytes[size_for(head.count, table.tiled)];
+    std::memcpy(end, &table.tree, sizeof table.tree);
+    std::memcpy(end + sizeof table.tree, table.leaves.data(), head.count * sizeof(TreeBox));
+  }
   const uint64_t sum = checksum_of(bytes);
   std::memcpy(bytes.data(), &sum, sizeof sum);
   return bytes;
@@ -110,13 +131,19 @@ std::optional<PackTable> decode_table(std::span<const std::byte> bytes) {
   table.items.resize(head->count);
   for (size_t n = 0; n < head->count; ++n)
     std::memcpy(static_cast<void*>(&table.items[n]), &bytes[size_for(n, table.tiled)], item_bytes(table.tiled));
+  if (head->magic == kLeavesMagic) {
+    const std::byte* const end = &bytes[size_for(head->count, table.tiled)];
+    table.leaves.resize(head->count);
+    std::memcpy(&table.tree, end, sizeof table.tree);
+    std::memcpy(static_cast<void*>(table.leaves.data()), end + sizeof table.tree, head->count * sizeof(TreeBox));
+  }
   if (!makes_sense(table)) return {};
   return table;
 }
 
 std::string pack_name(const std::string& stem, const PackTable& table) {
   const std::string_view suffix = table.items.front().finest == 0 ? kBlocksSuffix : kRegionSuffix;
-  if (table.items.size() > 1) return fmt::format("{}{}", stem, suffix);
+  if (!table.fits_in_name()) return fmt::format("{}{}", stem, suffix);
   return fmt::format("{}.{:02x}{}", stem, fmt::join(encode(table), ""), suffix);
 }
 

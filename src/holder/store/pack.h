@@ -31,11 +31,18 @@ struct PackTable {
   Geometry geometry;
   std::vector<PackItem> items;
   bool tiled = true;  // Releases up to 0.2.0 stored raw floats.
+  // Of a tree with splits, whose ids do not tell where a block lies: its digest, and each item's box.
+  uint64_t tree = 0;
+  std::vector<TreeBox> leaves;
 
-  bool is_cut_from(const Geometry& other) const {
-    return geometry.shape == other.shape && geometry.block == other.block;
+  bool is_cut_from(const BlockTree& other) const {
+    return geometry.shape == other.geometry().shape && geometry.block == other.geometry().block &&
+           tree == other.digest();
   }
-  IndexBox blocks(const PackItem& item) const;
+  // The voxels that one level of an item covers, in its own tier.
+  IndexBox box(size_t slot, Level level) const;
+  // Otherwise a holder that starts must open the pack, or find it in the listing.
+  bool fits_in_name() const { return items.size() == 1 && tree == 0; }
   // On disk, of the item's levels from `finest` on.
   uint64_t bytes(const PackItem& item, Level finest = 0) const;
 
@@ -53,8 +60,8 @@ constexpr size_t kPackHeadBytes = 48;
 std::optional<size_t> table_size(std::span<const std::byte> head);
 std::optional<PackTable> decode_table(std::span<const std::byte> bytes);
 
-// A pack of one item has its table in its name too, so that a holder of large blocks starts without a seek for each.
-// `stem` is unique, and has no dot.
+// A pack of one item and no splits has its table in its name too, so that a holder of large blocks starts without a
+// seek for each. `stem` is unique, and has no dot.
 std::string pack_name(const std::string& stem, const PackTable& table);
 bool is_pack_name(std::string_view name);
 std::optional<PackTable> table_in_name(std::string_view name);

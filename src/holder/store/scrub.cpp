@@ -40,6 +40,13 @@ void verify(StorageWorkers& workers, const ItemKey& key) {
   }
 }
 
+void verify_trees(TreeNotes& trees, uint32_t slice) {
+  for (const TreeKey& key : trees.list()) {
+    if (scramble(key.of.dataset + key.of.timestep) % kSlices == slice && !trees.read(key))
+      spdlog::warn("the note of a tree is damaged or gone, and is no longer listed");
+  }
+}
+
 class Scrub {
  public:
   Scrub(StorageWorkers& workers, const DiskWatch& watch, Duration period)
@@ -61,6 +68,8 @@ class Scrub {
         const auto read = [&] { verify(workers_, items[n]); };
         co_await workers_.read(read);
       }
+      const auto read_trees = [&] { verify_trees(workers_.store.trees(), place_.slice() % kSlices); };
+      co_await workers_.read(read_trees);
       co_await wait_for_share(1);
       place_.set_slice((place_.slice() + 1) % kSlices);
       place_.set_began_unix_s(place_.began_unix_s() + slice_s_);

@@ -69,6 +69,8 @@ class StorageService::Parts {
     serve(Role::gateway, &Parts::confirm);
     serve(Role::gateway, &Parts::read_back);
     serve(Role::gateway, &Parts::inventory);
+    serve(Role::gateway, &Parts::keep_trees);
+    serve(Role::gateway, &Parts::read_tree, Lane::bulk);
     serve(Role::gateway, &Parts::drop);
     serve(Role::gateway, &Parts::fetch);
     serve(Role::gateway, &Parts::duplicate);
@@ -89,10 +91,10 @@ class StorageService::Parts {
   FolderNote& folder_note() { return evidence_.folder(); }
 
   Async<> require_right(ConnectionPtr caller, std::string signed_grant, wire::TimestepKey of,
-                        wire::StorageGrant::Right right) {
+                        wire::StorageGrant::Right right, uint64_t tree = 0) {
     if (caller->peer().role == Role::gateway) co_return;
     const auto grant = grants_.open<wire::StorageGrant>(signed_grant);
-    if (grant.right() != right || from_wire(grant.of()) != from_wire(of)) {
+    if (grant.right() != right || from_wire(grant.of()) != from_wire(of) || grant.tree() != tree) {
       throw Fault(FaultKind::forbidden, "bad_grant", "the grant is for something else");
     }
     co_await writers_.require_unrevoked(caller, grant);
@@ -117,7 +119,8 @@ class StorageService::Parts {
   }
 
   Async<Parcel<wire::Stored>> put(Incoming<wire::PutBlocks> call) {
-    co_await require_right(call, call.message.of(), wire::StorageGrant::PUT);
+    co_await require_right(call.from, call.message.grant(), call.message.of(), wire::StorageGrant::PUT,
+                           BlockTree::digest_of(call.message.geometry().splits()));
     const bool only_shows_grant = call.message.has_geometry() && call.message.copies().empty();
     if (only_shows_grant) co_return stored();
     if (queued_put_bytes_ > kMaxQueuedPutBytes)
@@ -167,6 +170,21 @@ class StorageService::Parts {
     Parcel<wire::Inventory> reply{take_inventory(store_, call.message)};
     reply.message.set_cache_bytes(node_.config().holder.cache_mb << 20);
     co_return reply;
+  }
+
+  Async<Parcel<wire::Stored>> keep_trees(Incoming<wire::KeepTrees> call) {
+    const auto work = [&] {
+      for (const wire::TreeNote& note : call.message.notes()) store_.trees().keep(from_wire(note.of()), note.splits());
+    };
+    co_await workers_.write(work);
+    co_return stored();
+  }
+
+  Async<Parcel<wire::TreeNote>> read_tree(Incoming<wire::ReadTree> call) {
+    const auto work = [&] { return store_.trees().read(from_wire(call.message.key())); };
+    std::optional<wire::TreeNote> note = co_await workers_.read(work);
+    if (!note) throw Fault(FaultKind::not_found, "absent", "the holder has no good note of that tree");
+    co_return Parcel<wire::TreeNote>{std::move(*note)};
   }
 
   Async<Parcel<wire::Stored>> drop(Incoming<wire::DropData> call) {

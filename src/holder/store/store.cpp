@@ -39,16 +39,17 @@ std::span<const std::byte> encode_checked(const IndexBox& box, uint64_t raw_chec
 // What goes into one pack.
 struct PackContents {
   void add(NewItem next, const Pace& pace) {
+    table.items.push_back(next.item);
     for (Level level = next.item.finest; level < kLevels; ++level) {
       auto& bytes = next.levels[level];
       if (!next.coded) {
-        const IndexBox box = stored_box(table.geometry, table.blocks(next.item), level);
+        const IndexBox box = table.box(table.items.size() - 1, level);
         bytes = encode_checked(box, next.item.checksums[level], bytes, coded.emplace_back());
       }
       next.item.coded_bytes[level] = bytes.size();
     }
     if (!next.coded) pace();
-    table.items.push_back(next.item);
+    table.items.back() = next.item;
     voxels.push_back(next.levels);
     bytes += table.bytes(next.item);
   }
@@ -89,6 +90,11 @@ std::optional<Geometry> Store::geometry_of(const ItemKey& key) const {
   return place ? std::optional(place->pack->table.geometry) : std::nullopt;
 }
 
+uint64_t Store::tree_of(const ItemKey& key) const {
+  const std::optional<Place> place = index_.find(key);
+  return place ? place->pack->table.tree : 0;
+}
+
 uint64_t Store::room_bytes() const {
   if (!folder_.names_are_synced()) return 0;
   try {
@@ -100,7 +106,7 @@ uint64_t Store::room_bytes() const {
   }
 }
 
-void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const NewItem> items, Time now,
+void Store::put(const TimestepKey& of, const BlockTree& tree, std::span<const NewItem> items, Time now,
                 const Pace& pace) {
   if (items.size() > kMaxPackItems) throw Fault(FaultKind::too_large, "too_large", "a batch has too many blocks");
   if (!folder_.names_are_synced()) throw Fault(FaultKind::unavailable, "disk_failed", "the disk takes no writes");
@@ -109,15 +115,17 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
     if (item.item.finest == 0) blocks.push_back(ItemKey(of, item.item).as_block());
   }
   const std::set<BlockKey> whole = find_whole(blocks, pace);
-  PackContents pack{{of, geometry}};
+  PackContents pack{{.of = of, .geometry = tree.geometry(), .tree = tree.digest()}};
+  if (!tree.is_uniform()) trees_.keep(of, tree.packed());
   for (const NewItem& item : items) {
     const ItemKey key(of, item.item);
-    if (const auto old = index_.find(key); old && !old->pack->table.is_cut_from(geometry)) {
+    if (const auto old = index_.find(key); old && !old->pack->table.is_cut_from(tree)) {
       throw Fault(FaultKind::conflict, "other_geometry", "the holder has this copy under another geometry");
     }
     // A copy that is there already is read back, since it is about to be promised again.
-    const bool is_listed = key.finest > 0 || confirm(key.as_block(), geometry, now);
+    const bool is_listed = key.finest > 0 || confirm(key.as_block(), tree, now);
     if (is_listed && (whole.contains(key.as_block()) || verify(key, pace))) continue;
+    if (!tree.is_uniform()) pack.table.leaves.push_back(tree.leaf(item.item.id));
     pack.add(item, pace);
   }
   if (pack.table.items.empty()) return;
@@ -162,14 +170,17 @@ void Store::convert(std::span<const ItemKey> keys, const Pace& pace) {
 
 void Store::update_listing(uint64_t least_packs) {
   if (folder_.packs_not_in_listing() < least_packs) return;
-  on_disk([&] { folder_.write_listing([&] { return index_.packs_of_several_items(); }); });
+  on_disk([&] { folder_.write_listing([&] { return index_.packs_to_list(); }); });
 }
 
 void Store::drop(std::span<const ItemKey> keys, Time spare_from) {
   release(index_.remove_if(keys, [&](const Place& place) { return place.recent < spare_from; }));
 }
 
-void Store::drop_dataset(DatasetId dataset) { drop(index_.items_of(dataset)); }
+void Store::drop_dataset(DatasetId dataset) {
+  drop(index_.items_of(dataset));
+  trees_.drop(dataset);
+}
 
 // A drop that overtook the read is no damage, and a newer copy must stay.
 void Store::discard(const ItemKey& key, const Place& place) {

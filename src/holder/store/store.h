@@ -12,6 +12,7 @@
 #include "common/tiles/tile_set.h"
 #include "holder/store/index.h"
 #include "holder/store/mount_note.h"
+#include "holder/store/tree_notes.h"
 
 namespace dlvr {
 
@@ -48,15 +49,19 @@ class Store {
   std::vector<RegionKey> regions() const { return index_.regions(); }
   std::set<DatasetId> datasets_with_damage() const { return index_.datasets_withheld(); }
   std::optional<Geometry> geometry_of(const ItemKey& key) const;  // Its shape and block edge alone.
+  uint64_t tree_of(const ItemKey& key) const;  // The digest of the tree that it is cut from. 0 if it is absent.
   StoreUsage usage() const { return index_.usage(); }
   uint64_t store_id() const { return folder_.store_id(); }
   uint64_t boot_id() const { return folder_.boot_id(); }
+  // A put keeps the tree first, if that has splits.
+  TreeNotes& trees() { return trees_; }
+  const TreeNotes& trees() const { return trees_; }
   // For small files beside the packs.
   Disk& disk() const { return folder_.disk(); }
   const Folder& folder() const { return folder_; }
 
-  // Whether it has the block, cut from this geometry. If so, the block counts as recent.
-  bool confirm(const BlockKey& key, const Geometry& geometry, Time now) { return index_.confirm(key, geometry, now); }
+  // Whether it has the block, cut from this tree. If so, the block counts as recent.
+  bool confirm(const BlockKey& key, const BlockTree& tree, Time now) { return index_.confirm(key, tree, now); }
 
   // `listener` hears of every later change, in order, on the thread that made it. It must not call the store.
   void listen(std::function<void(const StoreChange&)> listener) { index_.listen(std::move(listener)); }
@@ -100,7 +105,7 @@ class Store {
   void check_files();
 
   // Returns once all are synced; they count as recent from `now`. Throws a Fault: "disk_full" or "disk_failed".
-  void put(const TimestepKey& of, const Geometry& geometry, std::span<const NewItem> items, Time now, const Pace& pace);
+  void put(const TimestepKey& of, const BlockTree& tree, std::span<const NewItem> items, Time now, const Pace& pace);
 
   // Whether the latest put that got as far as the disk met an error there.
   bool refuses_writes() const { return refuses_writes_; }
@@ -144,6 +149,7 @@ class Store {
   Folder folder_;
   std::unique_ptr<MountNote> mount_note_;
   StoreIndex index_;
+  TreeNotes trees_{folder_.disk()};
   const uint64_t limit_bytes_;
   mutable std::mutex doubting_;
   std::map<ItemKey, int> failed_verifications_;

@@ -91,7 +91,7 @@ TEST_F(StoreTest, ADropSparesWhatWasClaimedSinceItsStamp) {
 TEST_F(StoreTest, DoesNotVouchForABlockCutFromAnotherGeometry) {
   SampleBatch batch({0});
   batch.put_in(*store);
-  EXPECT_FALSE(store->confirm(batch.keys[0], {{91, 40, 21}, 16}, Clock::now()));
+  EXPECT_FALSE(store->confirm(batch.keys[0], Geometry{{91, 40, 21}, 16}, Clock::now()));
   batch.message.mutable_geometry()->set_shape(0, 91);
   EXPECT_THAT([&] { batch.put_in(*store); }, fails_with("other_geometry"));
 }

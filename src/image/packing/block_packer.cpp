@@ -9,10 +9,10 @@
 
 namespace dlvr {
 
-PackedBlock describe_block(const Geometry& geometry, BlockId block, const BlockLevels& levels) {
+PackedBlock describe_block(const BlockTree& tree, BlockId block, const BlockLevels& levels) {
   VoxelHasher hasher;
   for (const Voxels& level : levels) hasher.add_level(level.values);
-  return {block, 0, summarize(geometry, block, levels), hasher.finish(), seam_sums(geometry, block, levels)};
+  return {block, 0, summarize(tree, block, levels), hasher.finish(), seam_sums(tree, block, levels)};
 }
 
 wire::PackedBlock to_wire(const PackedBlock& packed) {
@@ -35,24 +35,24 @@ PackedBlock from_wire(const wire::PackedBlock& message) {
   return packed;
 }
 
-BlockBatch::BlockBatch(const TimestepKey& timestep, const Geometry& geometry) : geometry(geometry) {
+BlockBatch::BlockBatch(const TimestepKey& timestep, const BlockTree& tree) : tree(tree) {
   *put.mutable_of() = to_wire(timestep);
-  *put.mutable_geometry() = to_wire(geometry);
+  *put.mutable_geometry() = to_wire(tree);
 }
 
 void BlockBatch::add(BlockId block, const IndexBox& box, std::span<const float> values) {
-  add(block, cut_levels(geometry, block, box, values));
+  add(block, cut_levels(tree, block, box, values));
 }
 
 void BlockBatch::add(BlockId block, BlockLevels levels) {
-  PackedBlock packed = describe_block(geometry, block, levels);
+  PackedBlock packed = describe_block(tree, block, levels);
   packed.fingerprint = add_block(put, voxels, block, std::move(levels));
   blocks.push_back(packed);
 }
 
-Fingerprint fingerprint_block(const Geometry& geometry, BlockId block, const IndexBox& box,
+Fingerprint fingerprint_block(const BlockTree& tree, BlockId block, const IndexBox& box,
                               std::span<const float> values) {
-  const BlockLevels levels = cut_levels(geometry, block, box, values);
+  const BlockLevels levels = cut_levels(tree, block, box, values);
   LevelChecksums checksums{};
   for (Level level = 0; level < kLevels; ++level)
     checksums[level] = checksum(std::as_bytes(std::span(levels[level].values)));

@@ -25,7 +25,7 @@ struct PackedBlock {
 };
 
 // All but its fingerprint.
-PackedBlock describe_block(const Geometry& geometry, BlockId block, const BlockLevels& levels);
+PackedBlock describe_block(const BlockTree& tree, BlockId block, const BlockLevels& levels);
 
 wire::PackedBlock to_wire(const PackedBlock& packed);
 // Throws a Fault if it is malformed.
@@ -34,20 +34,19 @@ PackedBlock from_wire(const wire::PackedBlock& message);
 // Blocks of one timestep, cut into levels and summarised, as one call to a holder. Loaders and gateways both use it.
 struct BlockBatch {
   BlockBatch() = default;
-  BlockBatch(const TimestepKey& timestep, const Geometry& geometry);
+  BlockBatch(const TimestepKey& timestep, const BlockTree& tree);
 
   // `values` fills `box`, which holds the block with its margin.
   void add(BlockId block, const IndexBox& box, std::span<const float> values);
   void add(BlockId block, BlockLevels levels);
 
-  Geometry geometry;
+  BlockTree tree;
   wire::PutBlocks put;  // Without a grant.
   std::string voxels;   // Its attachment.
   std::vector<PackedBlock> blocks;
 };
 
 // What add() would give as the fingerprint, for less work.
-Fingerprint fingerprint_block(const Geometry& geometry, BlockId block, const IndexBox& box,
-                              std::span<const float> values);
+Fingerprint fingerprint_block(const BlockTree& tree, BlockId block, const IndexBox& box, std::span<const float> values);
 
 }  // namespace dlvr

@@ -129,18 +129,18 @@ float band_position(const Summary& summary, double value) {
   return kBands * (warp(value, knee) - low) / std::max(warp(summary.max, knee) - low, 1.0);
 }
 
-Summary summarize(const Geometry& geometry, BlockId block, const BlockLevels& levels) {
-  const IndexBox own = geometry.voxels_of(IndexBox::of(geometry.block_at(block)));
+Summary summarize(const BlockTree& tree, BlockId block, const BlockLevels& levels) {
+  const IndexBox own = tree.voxels_of(tree.leaf(block));
   Summary summary;
   find_range(levels[0], summary);
   summary.no_data = count_no_data(levels[0], own);
   if (!summary.has_data()) return summary;
   summary.knee = choose_knee(levels[0], summary);
   summary.outliers = find_outliers(levels[0], summary);
-  cast_probes(levels, own, geometry.block, summary);
+  cast_probes(levels, own, tree.geometry().block, summary);
   const auto edges = band_edges(summary);
   summary.straddling = {straddling_cells(levels[0], edges), straddling_cells(levels[3], edges)};
-  summary.patches = map_patches(levels[0], own, geometry.block, summary);
+  summary.patches = map_patches(levels[0], own, tree.geometry().block, summary);
   return summary;
 }
 

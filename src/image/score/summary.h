@@ -92,6 +92,6 @@ bool is_knee_raised(const Summary& summary);
 // Where a value of the range lies among the bands, from 0 to kBands.
 float band_position(const Summary& summary, double value);
 
-Summary summarize(const Geometry& geometry, BlockId block, const BlockLevels& levels);
+Summary summarize(const BlockTree& tree, BlockId block, const BlockLevels& levels);
 
 }  // namespace dlvr
