@@ -13,6 +13,7 @@ const NESTED = ["camera", "transfer"];
 const DERIVED_FROM = {
   scale: ["range", "linear_width", "colormap", "curve", "unit_length"],
   range: [],
+  unit_length: [],
   layers: ["curve", "unit_length"],
 };
 
@@ -61,7 +62,7 @@ export const without = (settings, keys) =>
   Object.fromEntries(Object.entries(settings).filter(([key, value]) => !keys.includes(key) && value !== undefined));
 
 /**
- * What to ask a gateway for, after the user has set the scale, the range or the count of layers.
+ * What to ask a gateway for, after the user has set the scale, the range, the unit length or the count of layers.
  * @param {View} view @param {Settings} changes Those that are undefined are left to the gateway again.
  * @returns {PartialView}
  */

@@ -1,5 +1,5 @@
 import { clamp, rounded } from "./numbers.js";
-import { axesAcross, heightOf } from "./plane.js";
+import { ZOOM, axesAcross, heightOf } from "./plane.js";
 import { Projection, addScaled } from "./space.js";
 
 const DEGREES_PER_HEIGHT = 200;
@@ -51,7 +51,9 @@ export function addGestures(stage, model, shown) {
   const zoom = (/** @type {number} */ factor) =>
     model.change(({ camera, slice }) => {
       const zoomed = slice ?? camera;
-      zoomed.zoom = rounded(clamp(zoomed.zoom * factor, 0.1, 1e4), 5);
+      // A zoom that suited another timestep's tree does not jump.
+      const most = clamp(ZOOM.mostOnATier * 2 ** (model.tree?.finestTier ?? 0), zoomed.zoom, ZOOM.most);
+      zoomed.zoom = rounded(clamp(zoomed.zoom * factor, ZOOM.least, most), 5);
     }, true);
 
   /**

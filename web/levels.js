@@ -12,6 +12,11 @@ export const LEVELS = [
   { level: MISSING, name: "missing", colour: "#ff3030" },
 ];
 
+const TIER_COLOURS = ["#3f6fd8", "#2fb8c9", "#46b45a", "#d6d23a", "#f08c2e", "#e8508c", "#a36ae8", "#e8e8f0"];
+
+/** @param {number} tier From 1. The colours repeat, since no view shows many tiers at once. */
+export const tierColour = (tier) => TIER_COLOURS[(tier - 1) % TIER_COLOURS.length];
+
 /**
  * The same words as Python's `Frame.why_coarse`.
  * @type {Record<string, string | undefined>}

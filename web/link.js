@@ -1,6 +1,7 @@
 // The view lives in the URL's fragment, as a request in shorthand. The token never does.
 
 import { without } from "./edits.js";
+import { ZOOM } from "./plane.js";
 
 const KEYS = /** @type {const} */ ([
   "timestep",
@@ -80,5 +81,5 @@ export function linkedRequest() {
  */
 function isSlice({ axis, at, zoom }) {
   const isFinite = at.length === 3 && [...at, zoom].every(Number.isFinite);
-  return isFinite && [0, 1, 2].includes(axis) && zoom >= 0.1 && zoom <= 1e4;
+  return isFinite && [0, 1, 2].includes(axis) && zoom >= ZOOM.least && zoom <= ZOOM.most;
 }

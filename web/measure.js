@@ -79,7 +79,7 @@ export class Measure {
     try {
       /** @type {Statistics} */
       const statistics = await ask({ kind: "statistics" }, 0);
-      this.#list(statistics, dataset);
+      this.#list(statistics, this.#model.finestGrid ?? dataset);
       const { view, axis } = this.#model;
       const given = !expression() && view && axis?.fits(view.transfer) ? axis : undefined;
       const edges = given?.edges.filter((edge, n, all) => n === 0 || edge > all[n - 1]);

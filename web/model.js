@@ -3,6 +3,8 @@ import { penOf } from "./dom.js";
 import { restyled, settingsOfEdit, withLayerCount, withSettings, without } from "./edits.js";
 import { Refusal, patienceFor, pause, timestepPath } from "./gateways.js";
 import { sourceOf } from "./source.js";
+import { atTier } from "./tree.js";
+import { Trees } from "./trees.js";
 import { inPanelsWords } from "./wording.js";
 
 /** A layer is clear beyond this many widths from its value. */
@@ -77,6 +79,17 @@ export class Model extends EventTarget {
   constructor(gateways) {
     super();
     this.#gateways = gateways;
+    this.trees = new Trees(gateways);
+  }
+
+  /** That of the view's timestep, once it has come. */
+  get tree() {
+    return this.view && this.dataset && this.trees.get(this.dataset, this.view.timestep, this.passing);
+  }
+
+  /** The view's dataset, with the voxels of its timestep's finest tier if that is known. */
+  get finestGrid() {
+    return this.dataset && atTier(this.dataset, this.tree?.finestTier ?? 0);
   }
 
   /** The very one that the view was made for, unless it has been deleted. */

@@ -2,7 +2,8 @@
 
 import { BoxMap, asPixel } from "./boxmap.js";
 import { freshPen } from "./dom.js";
-import { LEVELS, MISSING } from "./levels.js";
+import { LEVELS, MISSING, tierColour } from "./levels.js";
+import { showScaleBar } from "./rulers.js";
 import { Projection, addScaled, boundsOf } from "./space.js";
 
 const AXIS_COLOURS = ["#f07070", "#62c777", "#6aa2ff"];
@@ -12,28 +13,33 @@ const AXIS_COLOURS = ["#f07070", "#62c777", "#6aa2ff"];
 /**
  * @param {HTMLCanvasElement} surface
  * @param {Manifest} manifest
- * @param {Tree} tree
- * @param {{box: boolean, levels: boolean}} show Missing blocks are always marked.
+ * @param {Dataset} dataset
+ * @param {Tree | undefined} tree
+ * @param {{box: boolean, levels: boolean, mesh: boolean}} show Missing blocks are always marked.
  */
-export function drawOverlay(surface, manifest, tree, show) {
+export function drawOverlay(surface, manifest, dataset, tree, show) {
   const pen = freshPen(surface);
   const { width, height, camera, clip } = manifest.request;
   const projection = new Projection(camera);
   if (show.box) drawAxes(pen, projection, 48, surface.clientHeight - 48);
 
   const size = Math.min(surface.clientHeight, (surface.clientWidth * height) / width);
+  const where = camera.fov_deg ? " at the focus" : "";
+  if (dataset.refined) showScaleBar(projection.heightAt(projection.targetDepth) / size, dataset.length_units, where);
   pen.translate(surface.clientWidth / 2, surface.clientHeight / 2);
   pen.scale(size, size);
-  if (show.levels || manifest.blocks.level.includes(MISSING)) {
+  if (tree && (show.levels || show.mesh || manifest.blocks.level.includes(MISSING))) {
     const map = new BoxMap(projection, width / height);
-    paintLevels(map, manifest, tree, show.levels);
+    for (const branch of show.mesh ? tree.branches : [])
+      map.paint(tree.boundsOf(branch), asPixel(tierColour(branch.tier + 1)));
+    paintLevels(map, manifest, tree, show.levels && !show.mesh);
     pen.globalAlpha = 0.4;
     pen.imageSmoothingEnabled = false;
     pen.drawImage(map.canvas, -width / height / 2, -0.5, width / height, 1);
     pen.globalAlpha = 1;
   }
   pen.lineWidth = 1 / size;
-  if (show.box) drawBox(pen, projection, boundsOf(tree.dataset), "#8892a655");
+  if (show.box) drawBox(pen, projection, boundsOf(dataset), "#8892a655");
   if (show.box && clip) drawBox(pen, projection, clip, "#f5b45499");
 }
 

@@ -7,6 +7,7 @@ import { joinColormap, splitColormap } from "./model.js";
 import { clamp, digitsFor, exactDigits, formatCount, formatValue, rounded } from "./numbers.js";
 import { centreOf, fittedCentre, formatCoordinate, voxelAt } from "./plane.js";
 import { pointAt } from "./space.js";
+import { atTier } from "./tree.js";
 
 /** @typedef {import("./model.js").Model} Model */
 
@@ -25,7 +26,8 @@ export function addPanel(model) {
 
 /** @param {Model} model @param {(view: View, dataset: Dataset) => void} show */
 function onChange(model, show) {
-  onView(model, (view) => model.dataset && show(view, model.dataset));
+  const update = onView(model, (view) => model.dataset && show(view, model.dataset));
+  model.trees.addEventListener("tree", update);
 }
 
 /** @param {Model} model */
@@ -43,9 +45,11 @@ function addDataControls(model) {
   picker.onchange = () => model.openDataset(picker.value);
   onSlide(model, time, (view) => (view.timestep = model.dataset?.ready[time.valueAsNumber] ?? view.timestep));
 
-  onChange(model, (view, { shape, block, ready }) => {
+  onChange(model, (view, { shape, block, ready, refined }) => {
     picker.value = view.dataset;
-    byId("dataset-facts").textContent = `${shape.join(" × ")} voxels, in blocks of ${block}`;
+    const tree = refined && model.tree;
+    const mesh = tree ? `; ${formatCount(tree.leaves.length)} leaves in ${tree.finestTier + 1} tiers` : "";
+    byId("dataset-facts").textContent = `${shape.join(" × ")} voxels, in blocks of ${block}${mesh}`;
     time.max = String(ready.length - 1);
     time.valueAsNumber = ready.indexOf(view.timestep);
     time.disabled = button("play").disabled = ready.length < 2;
@@ -60,10 +64,12 @@ function middleOf(dataset) {
 }
 
 /**
- * The slider counts voxels.
+ * The slider counts voxels: in a refined mesh, those of a tier that suits the zoom.
  * @param {Model} model
  */
 function addSliceControls(model) {
+  const gridFor = (/** @type {Dataset} */ dataset, /** @type {Slice} */ { zoom }) =>
+    atTier(dataset, clamp(Math.floor(Math.log2(zoom)), 0, model.tree?.finestTier ?? 0));
   const [mode, depth] = /** @type {const} */ ([select("mode"), input("depth")]);
   /**
    * A change of axis moves the centre to keep the data on screen. Going back finds the position that was meant.
@@ -82,16 +88,16 @@ function addSliceControls(model) {
     });
   onSlide(model, depth, ({ slice }) => {
     if (!slice || !model.dataset) return;
-    slice.at[slice.axis] = centreOf(model.dataset, Array(3).fill(depth.valueAsNumber))[slice.axis];
+    slice.at[slice.axis] = centreOf(gridFor(model.dataset, slice), Array(3).fill(depth.valueAsNumber))[slice.axis];
   });
   onChange(model, ({ slice }, dataset) => {
     mode.value = String(slice?.axis ?? "");
     byId("controls").classList.toggle("sliced", Boolean(slice));
     if (!slice) return;
-    const voxel = voxelAt(dataset, slice.at);
-    depth.max = String(dataset.shape[slice.axis] - 1);
-    depth.valueAsNumber = voxel[slice.axis];
-    byId("depth-value").textContent = formatCoordinate(dataset, centreOf(dataset, voxel), slice.axis);
+    const [grid, finest] = [gridFor(dataset, slice), model.finestGrid ?? dataset];
+    depth.max = String(grid.shape[slice.axis] - 1);
+    depth.valueAsNumber = voxelAt(grid, slice.at)[slice.axis];
+    byId("depth-value").textContent = formatCoordinate(finest, centreOf(finest, voxelAt(finest, slice.at)), slice.axis);
   });
 }
 
@@ -108,7 +114,10 @@ function addStyleControls(model) {
     });
   onSlide(model, opacity, ({ transfer }) => (transfer.opacity = rounded(10 ** opacity.valueAsNumber, 3)));
 
-  button("automatic").onclick = () => model.restyle(() => ({ scale: undefined, range: undefined }));
+  button("automatic").onclick = () => {
+    const fitted = model.dataset?.refined && { unit_length: undefined };
+    model.restyle(() => ({ scale: undefined, range: undefined, ...fitted }));
+  };
   button("reset-style").onclick = () => model.resetStyle();
   const restyle = (/** @type {object} */ changes) => model.restyle(() => changes);
   scale.onchange = () => restyle({ scale: scale.value });

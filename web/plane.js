@@ -2,9 +2,13 @@
 
 import { clamp, digitsFor, formatValue } from "./numbers.js";
 import { boundsOf, pointAt } from "./space.js";
+import { atTier } from "./tree.js";
 
 export const MARGIN = { side: 84, end: 100 }; // In pixels around the data at zoom 1, for the labels.
+// Past the most, the last bit of a camera's position would turn it by a pixel.
+export const ZOOM = { least: 0.1, mostOnATier: 1e4, most: 1e11 };
 const COARSEST_LEVEL = 3;
+const FEWEST_VOXELS = 32 ** 2; // A canvas misplaces the edges of voxels that are far larger than itself.
 // Half of what one call for voxels may meet (docs/api.md).
 const MOST_BLOCKS = 8192;
 const MOST_BLOCK_VOXELS = 2 ** 28;
@@ -99,15 +103,33 @@ export class Plane {
     return [this.right, this.up].every((n) => point[n] >= min[n] && point[n] < max[n]);
   }
 
+  /** What is on screen, with no thickness. */
+  get inView() {
+    return { min: this.pointAt(0, this.height), max: this.pointAt(this.width, 0) };
+  }
+
+  /**
+   * The tier that shows all the leaves on screen, or else the finest that has no more than `mostVoxels` there.
+   * @param {import("./tree.js").Tree} tree @param {number} mostVoxels
+   */
+  tierFor(tree, mostVoxels) {
+    const needed = tree.finestTierIn(this.inView);
+    let tier = tree.finestTier;
+    for (; tier > 0; tier--) {
+      const [first, last] = Object.values(this.inView).map((corner) => voxelAt(atTier(tree.dataset, tier), corner));
+      const count = (last[this.right] - first[this.right] + 1) * (last[this.up] - first[this.up] + 1);
+      if (count <= (tier > needed ? FEWEST_VOXELS : mostVoxels)) break;
+    }
+    return tier;
+  }
+
   /**
    * The voxels on screen, at the finest level that has no more than `mostVoxels` of them.
    * @param {number} mostVoxels
    * @returns {VoxelBox}
    */
   visibleBox(mostVoxels) {
-    const [first, last] = [this.pointAt(0, this.height), this.pointAt(this.width, 0)].map((corner) =>
-      voxelAt(this.dataset, corner),
-    );
+    const [first, last] = Object.values(this.inView).map((corner) => voxelAt(this.dataset, corner));
     for (let level = 0; ; level++) {
       const [min, max] = [first.map((n) => n >> level), last.map((n) => (n >> level) + 1)];
       const count = (max[this.right] - min[this.right]) * (max[this.up] - min[this.up]);

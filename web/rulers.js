@@ -1,9 +1,11 @@
-// The coordinates along a slice's edges, and its scale bar.
+// The coordinates along a slice's edges, its mesh, and the scale bar.
 
 import { byId } from "./dom.js";
-import { digitsFor, formatValue, roundStep, withUnit } from "./numbers.js";
+import { tierColour } from "./levels.js";
+import { clamp, digitsFor, formatValue, roundStep, withUnit } from "./numbers.js";
 import { MARGIN } from "./plane.js";
 import { boundsOf } from "./space.js";
+import { meets } from "./tree.js";
 
 const TICK_GAP = 90;
 const TICK_LENGTH = 5;
@@ -66,7 +68,34 @@ export function drawRulers(pen, plane) {
     label(title(plane.up), left + 8, top + 14, 0);
   }
 
-  const bar = roundStep(LEAST_BAR * plane.pixelLength);
-  byId("scale-bar-line").style.width = `${bar / plane.pixelLength}px`;
-  byId("scale-bar-length").textContent = withUnit(formatValue(bar), unit);
+  showScaleBar(plane.pixelLength, unit);
+}
+
+/** @param {number} pixelLength @param {string | undefined} unit @param {string} where Where it holds, if not everywhere. */
+export function showScaleBar(pixelLength, unit, where = "") {
+  const bar = roundStep(LEAST_BAR * pixelLength);
+  byId("scale-bar").hidden = false;
+  byId("scale-bar-line").style.width = `${bar / pixelLength}px`;
+  byId("scale-bar-length").textContent = withUnit(formatValue(bar), unit) + where;
+}
+
+/**
+ * Outlines the leaves that a slice passes through, but for those of tier 0.
+ * @param {CanvasRenderingContext2D} pen @param {import("./plane.js").Plane} plane @param {import("./tree.js").Tree} tree
+ */
+export function drawLeaves(pen, plane, tree) {
+  const { inView, right, up } = plane;
+  pen.save();
+  pen.globalAlpha = 0.8;
+  for (const branch of tree.branches.filter((branch) => meets(tree.boundsOf(branch), inView))) {
+    pen.strokeStyle = tierColour(branch.tier + 1);
+    for (let octant = 0; octant < 8; octant++) {
+      const leaf = tree.boundsOf(branch, octant);
+      if (!meets(leaf, inView)) continue;
+      const [left, end] = [leaf.min, leaf.max].map((corner) => clamp(plane.xOf(corner[right]), -2, plane.width + 2));
+      const [bottom, top] = [leaf.min, leaf.max].map((corner) => clamp(plane.yOf(corner[up]), -2, plane.height + 2));
+      if (left < end && top < bottom) pen.strokeRect(left, top, end - left, bottom - top);
+    }
+  }
+  pen.restore();
 }

@@ -2,7 +2,6 @@ import { button, byId, canvas, freshPen, input, make, penOf } from "./dom.js";
 import { ALL_BITS, CAUSES, LEVELS, MISSING, countAt, harmedByFailures, nounOf } from "./levels.js";
 import { formatAmong, formatCount, formatSeconds, formatShare, withUnit } from "./numbers.js";
 import { drawOverlay } from "./overlay.js";
-import { Tree } from "./tree.js";
 import { inPanelsWords } from "./wording.js";
 
 const MOST_LIMIT_MS = 600000;
@@ -38,7 +37,9 @@ export class Stage {
     this.#model = model;
     this.#verdict = verdict;
     verdict.addEventListener("change", () => this.#labelSave());
-    input("show-box").onchange = input("show-levels").onchange = () => this.#drawOverlay();
+    for (const id of ["show-box", "show-levels", "show-mesh"])
+      input(id).addEventListener("change", () => this.#drawOverlay());
+    model.trees.addEventListener("tree", () => this.#drawOverlay());
     model.addEventListener("axis", () => this.#showColourBar());
     model.addEventListener("catalog", () => this.#followCatalog());
     button("save").onclick = () => this.#save();
@@ -81,17 +82,18 @@ export class Stage {
 
   /**
    * Labels a slice, which takes the frame's place.
-   * @param {View} view @param {Dataset} dataset @param {string} place @param {number} level
+   * @param {View} view @param {Dataset} dataset @param {string} place
+   * @param {number} halvings How many times its voxels would have to be halved to be the finest in view.
    */
-  showSlice(view, dataset, place, level) {
+  showSlice(view, dataset, place, halvings) {
     this.frame = undefined;
     this.#dataset = dataset;
     this.#label(view, `, ${place}`);
     this.element.classList.remove("holed");
     for (const id of ["missing", "coarse", "why"]) byId(id).hidden = true;
     for (const id of ["age", "rays", "bits", "slow-link", "level-bar"]) byId(id).replaceChildren();
-    const side = 2 ** level;
-    byId("levels").textContent = level ? `Means of ${side}³ voxels: zoom in for more detail` : "Full resolution";
+    const means = `Means of ${dataset.refined ? "up to " : ""}${2 ** halvings}³ voxels`;
+    byId("levels").textContent = halvings ? `${means}: zoom in for more detail` : "Full resolution";
   }
 
   /**
@@ -214,9 +216,13 @@ export class Stage {
   }
 
   #drawOverlay() {
-    const show = { box: input("show-box").checked, levels: input("show-levels").checked };
-    if (this.frame && this.#dataset) drawOverlay(canvas("overlay"), this.frame.manifest, new Tree(this.#dataset), show);
-    else freshPen(canvas("overlay"));
+    const [frame, dataset] = [this.frame, this.#dataset];
+    if (frame) byId("scale-bar").hidden = true;
+    if (!frame || !dataset) return void freshPen(canvas("overlay"));
+    const [box, levels, mesh] = ["show-box", "show-levels", "show-mesh"].map((id) => input(id).checked);
+    const tree = this.#model.trees.get(dataset, frame.asked.timestep, this.#model.passing);
+    const show = { box, levels, mesh: mesh && Boolean(dataset.refined) };
+    drawOverlay(canvas("overlay"), frame.manifest, dataset, tree, show);
   }
 
   /** How the frame falls short of the finished picture of the view, if it does. */

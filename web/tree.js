@@ -18,6 +18,9 @@ export function atTier(dataset, tier) {
 /** @param {number[]} at @param {number} octant */
 const childOf = (at, octant) => at.map((index, axis) => 2 * index + ((octant >> axis) & 1));
 
+/** @param {Box} block It owns its low faces. @param {Box} box */
+export const meets = ({ min, max }, box) => min.every((low, axis) => low <= box.max[axis] && box.min[axis] < max[axis]);
+
 export class Tree {
   finestTier = 0;
   /**
@@ -64,6 +67,22 @@ export class Tree {
   /** @param {number} id */
   leaf(id) {
     return this.leaves[id] ?? this.#root(id);
+  }
+
+  /**
+   * The finest tier that has a leaf in a box, which may be flat.
+   * @param {Box} box
+   */
+  finestTierIn(box) {
+    for (let n = this.branches.length - 1; n >= 0; n--) {
+      if (meets(this.boundsOf(this.branches[n]), box)) return this.branches[n].tier + 1;
+    }
+    return 0;
+  }
+
+  /** @param {number[]} point */
+  tierAt(point) {
+    return this.finestTierIn({ min: point, max: point });
   }
 
   /**

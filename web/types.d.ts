@@ -140,6 +140,7 @@ interface Dataset {
   name: string;
   shape: number[];
   block: number;
+  refined?: boolean;
   origin: number[];
   spacing: number[];
   field: string;

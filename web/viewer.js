@@ -9,6 +9,7 @@ import { Improver } from "./improver.js";
 import { harmedByFailures } from "./levels.js";
 import { AddressBar, fragmentFor, linkedRequest } from "./link.js";
 import { Measure } from "./measure.js";
+import { addMeshControls } from "./mesh.js";
 import { Model } from "./model.js";
 import { formatValue } from "./numbers.js";
 import { addPanel } from "./panel.js";
@@ -102,6 +103,7 @@ export class Viewer {
     addGestures(stage.element, model, () => stage.frame?.manifest);
     new Editor(model);
     new Measure(model, gateways);
+    addMeshControls(model, gateways);
     offerPresets(model, gateways);
     offerSightlines(model, gateways);
 
@@ -123,7 +125,7 @@ export class Viewer {
     model.addEventListener("change", () => (wasGone = Boolean(model.lacking)));
     new ResizeObserver(() => stage.element.clientHeight > 0 && model.change(() => {}, true)).observe(stage.element);
     // The next timestep would outdate their results.
-    for (const id of ["measure", "sight"]) button(id).addEventListener("click", () => this.#setPlaying(false));
+    for (const id of ["measure", "sight", "to-peak"]) button(id).addEventListener("click", () => this.#setPlaying(false));
     window.onhashchange = () => this.#openLink();
     button("play").onclick = () => {
       this.#setPlaying(!this.#playing);
