@@ -654,9 +654,10 @@ components:
             points: {type: array, maxItems: 1024, items: {type: array, items: {type: number}, minItems: 4, maxItems: 4}}
         transparent: {type: boolean, default: false}
         background: {$ref: "#/components/schemas/Triple"}
-        full_detail: {type: boolean, default: false, description: Aim at level 0. It implies every_ray.}
+        full_detail: {type: boolean, default: false, description: Aim at level 0. It implies every_ray and every_bit.}
         unchecked_margins: {type: boolean, default: false, description: Draw a timestep of 0.4.0 or earlier whose margins have yet to be compared.}
         every_ray: {type: boolean, default: false, description: The final frame has a ray for each pixel.}
+        every_bit: {type: boolean, default: false, description: The final frame is drawn from unrounded voxels.}
         allow_smaller: {type: boolean, default: false, description: A PNG may have one pixel for each ray.}
         changes:
           description: Settings to change in the camera and the transfer function, in either form. All others are kept.
@@ -805,6 +806,7 @@ components:
           items: {type: integer, minimum: 1}
           minItems: 2
           maxItems: 2
+        bits: {type: integer, minimum: 2, maximum: 22, description: The bits of mantissa that voxels were rounded to. Left out if none was.}
         data: {type: string, description: Identifies the timestep's voxels and where they lie.}
         dataset_id: {type: string, description: The id of the dataset that it was drawn from.}
         colour_dataset_id: {type: string, description: The same of the one that it is coloured by.}
@@ -817,6 +819,10 @@ components:
           type: object
           properties:
             id: {type: array, items: {type: integer}}
+            part:
+              description: Which eighth of the block each row is, or -1 for all of it. Left out if all blocks are whole.
+              type: array
+              items: {type: integer, minimum: -1, maximum: 7}
             score: {type: array, items: {type: number}}
             level: {type: array, items: {type: integer, minimum: -1, maximum: 3}}
         events:
@@ -828,6 +834,10 @@ components:
               holder: {type: string}
               level: {type: integer}
               blocks: {type: array, items: {type: integer}}
+              parts:
+                description: One for each of blocks. -1, like no list at all, stands for all of a block's listed parts.
+                type: array
+                items: {type: integer, minimum: -1, maximum: 7}
               sent_ms: {type: [integer, "null"]}
               ended_ms: {type: integer}
     Dataset:
