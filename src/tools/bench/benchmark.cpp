@@ -40,7 +40,7 @@ std::vector<Vec3> find_features(const Access& access, const DatasetState& datase
   const FrameRequest request{dataset.description.name, dataset.ready.front(), kFeatureLimitMs,
                              overview_of(geometry, transfers.front())};
   const std::string png = Client(access).render(to_json(request));
-  return features_among(geometry, manifest_of(png).ids);
+  return features_among(tree_of(access, dataset.description, request.timestep), manifest_of(png).ids);
 }
 
 // Every stream asks again as soon as its last request has settled, and drags often.
@@ -79,6 +79,11 @@ Json run_benchmark(const Benchmark& benchmark, const Access& access, const Datas
   const std::vector<Transfer> transfers = transfers_for(access, dataset);
   TrafficOptions traffic = benchmark.traffic;
   if (traffic.close_share > 0) traffic.features = find_features(access, dataset, transfers);
+  for (const uint32_t timestep : dataset.ready) {
+    if (!dataset.description.refined || traffic.zoom_share == 0) break;
+    traffic.zooms[timestep] =
+        zooms_into(dataset.description.geometry, *read_back(access, dataset.description, timestep, 0));
+  }
   std::vector<PlannedRequest> plan = plan_traffic(traffic, dataset, transfers);
   std::erase_if(plan, [&](const PlannedRequest& planned) {
     return planned.user % benchmark.share.count != benchmark.share.index;

@@ -7,6 +7,7 @@
 #include "tools/bench/figures.h"
 #include "tools/bench/traffic.h"
 #include "tools/bench/troubles.h"
+#include "tools/source/star.h"
 
 namespace dlvr {
 namespace {
@@ -105,6 +106,27 @@ TEST(Figures, ADragsGapsEndWithTheFirstPictureAfterItsLastRequest) {
   const std::vector<Verdict> verdicts{
       {Outcome::superseded, 0, {150}}, {Outcome::superseded, 100}, {Outcome::final_frame, 200, {500, 2100}}};
   EXPECT_EQ(figures_of(plan, verdicts)["drag_gap_ms"], (Json{{"p50", 150}, {"p95", 350}, {"max", 350}}));
+}
+
+TEST(Traffic, ZoomsInOnEveryTierOfAMeshWithColoursThatSuitIt) {
+  const Geometry geometry{{32, 32, 32}, 16};
+  const std::vector<Zoom> zooms = zooms_into(geometry, *make_star(star_tree(geometry, 0, 10, 80), 0, 1, 1e8));
+  ASSERT_EQ(zooms.size(), 9);
+  EXPECT_LT(length(zooms.back().focus - Vec3{{16.496, 15.728, 16.176}}), zooms.back().height);
+  EXPECT_GT(zooms.front().height, 100 * zooms.back().height);
+  EXPECT_GT(zooms.back().transfers[0].points[0].value, 10 * zooms.front().transfers[0].points[0].value);
+
+  std::set<double> unit_lengths;
+  double zoomed = 0, all = 0;
+  for (const auto& [at_ms, user, settled, request] : traffic({.zooms = {{3, zooms}, {5, zooms}}}, geometry)) {
+    validate(request.view);
+    all += settled;
+    if (!settled || request.view.camera.target != zooms.front().focus) continue;
+    ++zoomed;
+    unit_lengths.insert(request.view.transfer.unit_length);
+  }
+  EXPECT_NEAR(zoomed / all, 0.5, 0.1);
+  EXPECT_EQ(unit_lengths.size(), 9);
 }
 
 }  // namespace

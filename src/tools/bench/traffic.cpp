@@ -160,11 +160,11 @@ View overview_of(const Geometry& geometry, const Transfer& transfer) {
   return Orbit{view, 1.2 * length(size), 0.5, 0.4}.turned(0);
 }
 
-std::vector<Vec3> features_among(const Geometry& geometry, std::span<const BlockId> blocks) {
-  const Box bounds = geometry.bounds_of(geometry.grid());
+std::vector<Vec3> features_among(const LeafTree& tree, std::span<const BlockId> blocks) {
+  const Box bounds = tree.geometry().bounds_of(tree.geometry().grid());
   std::vector<Vec3> features;
   for (size_t n = 0; n < blocks.size() && features.size() < kFeatures; ++n) {
-    const Box box = geometry.bounds_of(IndexBox::of(geometry.block_at(blocks[n])));
+    const Box box = tree.bounds_of(tree.leaf(blocks[n]));
     const Vec3 centre = 0.5 * (box.min + box.max);
     const auto is_near = [&](const Vec3& other) {
       return length(other - centre) < 0.1 * length(bounds.max - bounds.min);
@@ -201,6 +201,15 @@ std::vector<PlannedRequest> plan_traffic(const TrafficOptions& options, const Da
     orbit.view.width = orbit.view.height = options.image_side;
     orbit.view.transfer = transfers[dice.below(transfers.size())];
     size_t step = dice.favourite(dataset.ready.size());
+    if (const auto zooms = options.zooms.find(dataset.ready[step]);
+        zooms != options.zooms.end() && !zooms->second.empty() && dice.chance(options.zoom_share)) {
+      const Zoom& zoom = zooms->second[dice.below(zooms->second.size())];
+      orbit.view = {options.image_side,
+                    options.image_side,
+                    {.target = zoom.focus, .up = {{0, 0, 1}}},
+                    zoom.transfers[dice.below(zoom.transfers.size())]};
+      orbit.distance = zoom.height * dice.between(1, 2);
+    }
     // Spread evenly over busy and quiet users.
     const bool sweeps = std::floor((user + 1) * options.sweep_share) > std::floor(user * options.sweep_share);
     if (const auto kept = sweeping.find(user); kept != sweeping.end()) {

@@ -1,11 +1,13 @@
 // Seeded, uneven traffic from people who explore a dataset. It does no I/O, so a simulator can replay it too.
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
 #include "common/protocol/dataset.h"
 #include "common/protocol/frame.h"
+#include "tools/bench/zooms.h"
 
 namespace dlvr {
 
@@ -17,9 +19,11 @@ struct TrafficOptions {
   int image_side = 1024;
   int limit_ms = 2000;
   uint64_t seed = 1;
-  double close_share = 0;      // Of views, those that look closely at one of the features.
-  std::vector<Vec3> features;  // The favourite first.
-  double sweep_share = 0;      // Of users, those who keep their view and step through time.
+  double close_share = 0;                       // Of views, those that look closely at one of the features.
+  std::vector<Vec3> features;                   // The favourite first.
+  double sweep_share = 0;                       // Of users, those who keep their view and step through time.
+  double zoom_share = 0.5;                      // Of views of a refined dataset, those that take one of the zooms.
+  std::map<uint32_t, std::vector<Zoom>> zooms;  // By timestep.
 };
 
 struct PlannedRequest {
@@ -38,7 +42,7 @@ std::vector<Transfer> usual_transfers(const Geometry& geometry, Scale scale, dou
 View overview_of(const Geometry& geometry, const Transfer& transfer);
 
 // The centres of a few of the first of these blocks that lie well apart.
-std::vector<Vec3> features_among(const Geometry& geometry, std::span<const BlockId> blocks);
+std::vector<Vec3> features_among(const LeafTree& tree, std::span<const BlockId> blocks);
 
 // How long one settled request keeps its user, on average.
 double seconds_per_request(const TrafficOptions& options);

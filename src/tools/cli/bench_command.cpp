@@ -75,6 +75,10 @@ void add_traffic_options(CLI::App& group, TrafficOptions& traffic) {
       .add_option("--close-views", traffic.close_share,
                   "The share of views that look closely at a few favourite features")
       ->check(CLI::Range(0.0, 1.0));
+  group
+      .add_option("--deep-zooms", traffic.zoom_share,
+                  "The share of a refined dataset's views that zoom in on its finer tiers")
+      ->check(CLI::Range(0.0, 1.0));
   group.add_option("--sweeps", traffic.sweep_share, "The share of users who keep their view and step through time")
       ->check(CLI::Range(0.0, 1.0));
   group.add_option("--size", traffic.image_side, "The pictures' width and height")->check(CLI::Range(1, kMaxImageSide));

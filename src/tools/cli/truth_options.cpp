@@ -4,6 +4,7 @@
 
 #include "common/base/fault.h"
 #include "tools/formats/series.h"
+#include "tools/source/star.h"
 #include "tools/source/synthetic.h"
 #include "tools/verify/cluster_source.h"
 
@@ -22,7 +23,7 @@ void TruthOptions::add_to(CLI::App& command) {
   auto* files = group.add_option("--volume", files_, "The file that was ingested; repeat it for each timestep")
                     ->allow_extra_args(false);
   auto* kind = group.add_option("--synth", synthetic_kind_, "The --kind that `dlvr synth` made")
-                   ->check(CLI::IsMember(synthetic_kinds()))
+                   ->check(CLI::IsMember(names_of_synthetic_kinds()))
                    ->excludes(files);
   group.add_option("--synth-seed", synthetic_seed_, "The --seed that it had")->needs(kind)->capture_default_str();
   group.add_option("--memory-mb", memory_mb_, "For keeping voxels")->check(CLI::PositiveNumber)->capture_default_str();
@@ -54,8 +55,13 @@ std::unique_ptr<VoxelSource> TruthOptions::open(const std::optional<Access>& acc
   const double memory_bytes = 1e6 * memory_mb_;
   std::unique_ptr<VolumeSource> source;
   if (!files_.empty()) {
+    if (dataset.refined) refuse("the dataset is refined, and no --volume holds one: its leaves can be read back");
     source = open_file(timestep);
+  } else if (synthetic_kind_ == kStarKind) {
+    if (!access || !dataset.refined) refuse("--synth star needs a refined dataset, whose tree --dir or --url gives");
+    source = make_star(tree_of(*access, dataset, timestep), timestep, synthetic_seed_, memory_bytes);
   } else if (!synthetic_kind_.empty()) {
+    if (dataset.refined) refuse("the dataset is refined, and --synth " + synthetic_kind_ + " is not");
     source = synthetic_kinds().at(synthetic_kind_).make_source(dataset.geometry.shape, timestep, synthetic_seed_);
   } else if (access) {
     // A whole volume is of no use beside a cache of its blocks, and would fetch those that no ray meets.

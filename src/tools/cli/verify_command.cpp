@@ -83,7 +83,7 @@ void verify(const VerifyOptions& options, bool has_cluster) {
       throw Fault(FaultKind::bad_input, "no_voxels", "the frame is coloured by a second field: give --colour-volume");
     if (access && !has_file) dataset = describe_dataset(*access, colour_by->dataset).description;
     colours = options.truth.of_second_field(options.colour_volume).open(access, dataset, request.timestep, rays);
-    if (colours->geometry() != voxels->geometry())
+    if (colours->geometry() != voxels->geometry() || colours->tree().split() != voxels->tree().split())
       throw Fault(FaultKind::bad_input, "no_voxels", "the frame's two fields no longer have the same grid");
   }
   const PictureCheck picture(*voxels, request.view, std::move(spots), options.truth.threads(), colours.get());

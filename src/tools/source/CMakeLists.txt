@@ -1,4 +1,4 @@
 dlvr_folder(source USES volume LINKS hwy::hwy fmt::fmt)
 
 # Without fused multiply-adds, every processor generates the same bits, so machines can share the making of one volume.
-set_source_files_properties(jet.cpp nova.cpp web.cpp PROPERTIES COMPILE_OPTIONS -ffp-contract=off)
+set_source_files_properties(jet.cpp nova.cpp star.cpp web.cpp PROPERTIES COMPILE_OPTIONS -ffp-contract=off)

@@ -42,6 +42,7 @@ class LeafTree {
 
   // In its own tier, and cut off at the volume's faces.
   IndexBox voxels_of(const TierBlock& block) const;
+  Box bounds_of(const TierBlock& block) const { return geometry(block.tier).bounds_of(IndexBox::of(block.at)); }
   bool is_in_volume(const TierBlock& block) const;
 
  private:

@@ -83,11 +83,17 @@ bool has_other_data(const Access& access, const FrameRequest& drawn) {
          Client(access).call_json("POST", "/v1/resolve", to_json(drawn)).value("data", drawn.data) != drawn.data;
 }
 
+LeafTree tree_of(const Access& access, const Dataset& dataset, uint32_t timestep) {
+  if (!dataset.refined) return dataset.geometry;
+  const std::string path = fmt::format("/v1/datasets/{}/timesteps/{}/leaves", dataset.name, timestep);
+  return {dataset.geometry, Client(access).call_json("GET", path).at("split")};
+}
+
 std::unique_ptr<VolumeSource> read_back(const Access& access, const Dataset& dataset, uint32_t timestep,
                                         double memory_bytes) {
   const auto fetch = [fetcher = std::make_shared<BlockFetcher>(access, dataset, timestep)](
                          BlockId id, const LeafTree& /*tree*/, std::span<float> values) { fetcher->fetch(id, values); };
-  return std::make_unique<RefinedVolume>(LeafTree(dataset.geometry), fetch, memory_bytes);
+  return std::make_unique<RefinedVolume>(tree_of(access, dataset, timestep), fetch, memory_bytes);
 }
 
 }  // namespace dlvr
