@@ -61,7 +61,7 @@ PixelRect rect_of(const Subject& subject, const Task& task) {
   const size_t stride = task.levels->size() / 64 * 2 + 1;
   for_each_drawn_block(subject.geometry, task, [&](const DrawnBlock& block) {
     if (block.offset % stride != 0) return;
-    if (const auto footprint = projection.footprint(block.box.group(1).at)) rect.include(footprint->rect);
+    if (const auto footprint = projection.footprint(block.box)) rect.include(footprint->rect);
   });
   return rect;
 }

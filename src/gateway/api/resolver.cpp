@@ -90,7 +90,8 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
     };
     request.expansion = co_await threads_.run(std::move(sharer), work);
   }
-  if (!can_aim(ready.facts->geometry, request.expansion->request.view)) {
+  const BlockTree& tree = ready.facts->tree;
+  if (!can_aim(tree.geometry(tree.finest_tier()), request.expansion->request.view)) {
     throw Fault(FaultKind::bad_input, "bad_request",
                 "camera.position is too far from the volume to aim rays at it: move it nearer, and give ortho_height "
                 "for parallel rays");

@@ -78,8 +78,7 @@ inline std::array<double, 2> place_of_ray(int number, const View& view) {
 
 // In 8-bit levels, over black and white backgrounds. Where the true picture jumps within a hundredth of a pixel, any
 // value between its sides counts.
-inline double pixel_error(const Reference& reference, const std::vector<Level>& levels, double x, double y,
-                          const Light& drawn) {
+inline double pixel_error(const Reference& reference, const Detail& levels, double x, double y, const Light& drawn) {
   const auto channels = [](const Light& light) {
     const auto [r, g, b] = light.colour;
     return std::array{r, g, b, r + light.transmittance, g + light.transmittance, b + light.transmittance};
@@ -103,7 +102,7 @@ inline double pixel_error(const Reference& reference, const std::vector<Level>& 
 
 // In 8-bit levels, from the nearest of the pixel's own ray and those up to a hundredth of a pixel beside it. Nothing
 // between the sides of a jump counts.
-inline double error_from_nearest_side(const Reference& reference, const std::vector<Level>& levels, double x, double y,
+inline double error_from_nearest_side(const Reference& reference, const Detail& levels, double x, double y,
                                       const Light& drawn) {
   constexpr double kBeside[] = {0, -1e-2, 1e-2, -1e-6, 1e-6, -1e-9, 1e-9, -1e-12, 1e-12};
   double least = INFINITY;

@@ -52,32 +52,52 @@ Patchiness find_patchiness(const Summary& summary, const BandOptics& optics) {
 Looks::Looks(const BlockTree& tree, std::span<const Summary> summaries, const View& view, const std::stop_token& stop)
     : sensitivities(view.transfer), transfer_(view.transfer), surfaces_(view.surfaces) {
   const Geometry& geometry = tree.geometry();
-  const Palette palette(transfer_, block_length(geometry));
-  int32_t count = 0;
-  index_of_block.reserve(summaries.size());
-  for (const Summary& summary : summaries) {
-    index_of_block.push_back(summary.has_data() && !palette.is_clear(summary.min, summary.max) ? count++ : kClear);
+  const IndexBox grid = geometry.grid();
+  std::vector<Palette> palettes;
+  for (int tier = 0; tier <= tree.finest_tier(); ++tier)
+    palettes.emplace_back(transfer_, block_length(tree.geometry(tier)));
+  for (BlockId id = 0; id < summaries.size(); ++id) {
+    if (summaries[id].has_data() && !palettes[0].is_clear(summaries[id].min, summaries[id].max)) ids.push_back(id);
   }
-  clouds.reserve(count);
-  shown.reserve(count);
+  ids.shrink_to_fit();
+  roots.assign(grid.count(), kClear);
+  clouds.reserve(ids.size());
+  shown.reserve(ids.size());
   const ErrorModel model(geometry.block);
-  for (size_t block = 0; block < summaries.size(); ++block) {
-    if (index_of_block[block] == kClear) continue;
+  for (const BlockId id : ids) {
     throw_if_stopped(stop);
+    const TreeBox leaf = tree.leaf(id);
+    graft(grid, leaf, static_cast<Node>(shown.size()));
     if (surfaces_) {
       std::tie(clouds.emplace_back(), shown.emplace_back()) =
-          look_of_surfaces(summaries[block], *surfaces_, geometry.block);
+          look_of_surfaces(summaries[id], *surfaces_, geometry.block);
     } else {
-      add(summaries[block], palette, model);
+      add(summaries[id], palettes[leaf.tier], model);
     }
+    meet_neighbours(grid, leaf, shown.back());
   }
   patchy.shrink_to_fit();
-  meet_neighbours(tree);
+  branches.shrink_to_fit();
 }
 
 size_t Looks::bytes() const {
   const auto of = [](const auto& items) { return std::span(items).size_bytes(); };
-  return of(index_of_block) + of(clouds) + of(shown) + of(patchy);
+  return of(roots) + of(branches) + of(ids) + of(clouds) + of(shown) + of(patchy);
+}
+
+void Looks::graft(const IndexBox& grid, const TreeBox& leaf, Node node) {
+  // No branch may move while `link` points into one.
+  if (branches.capacity() < branches.size() + leaf.tier) branches.reserve(2 * branches.size() + leaf.tier);
+  Node* link = &roots[grid.offset(leaf.ancestor(0).at)];
+  for (int tier = 0; tier < leaf.tier; ++tier) {
+    if (*link == kClear) {
+      *link = kClear - 1 - static_cast<Node>(branches.size());
+      branches.push_back({TreeBox::block(leaf.ancestor(tier).at, tier)});
+      branches.back().children.fill(kClear);
+    }
+    link = &branches[kClear - 1 - *link].children[leaf.ancestor(tier + 1).octant_number()];
+  }
+  *link = node;
 }
 
 void Looks::add(const Summary& summary, const Palette& palette, const ErrorModel& model) {
@@ -102,17 +122,18 @@ void Looks::add(const Summary& summary, const Palette& palette, const ErrorModel
   }
 }
 
-void Looks::meet_neighbours(const BlockTree& tree) {
-  tree.for_each_leaf([&](BlockId id, const TreeBox& leaf) {
-    const int32_t one = index_of_block[id];
-    if (one == kClear) return;
-    tree.for_each_neighbour_below(leaf, [&](BlockId below) {
-      const int32_t other = index_of_block[below];
-      if (other == kClear) return;
-      shown[one].errors.of_neighbours += shown[other].errors.light[1];
-      shown[other].errors.of_neighbours += shown[one].errors.light[1];
-    });
-  });
+// Those of its own tier across its low faces, which have lower ids.
+void Looks::meet_neighbours(const IndexBox& grid, const TreeBox& leaf, Look& look) {
+  for (int axis = 0; axis < 3; ++axis) {
+    TreeBox below = leaf;
+    if (below.at[axis]-- == 0) continue;
+    Node node = roots[grid.offset(below.ancestor(0).at)];
+    int tier = 0;
+    while (tier < leaf.tier && is_branch(node)) node = branch(node).children[below.ancestor(++tier).octant_number()];
+    if (tier < leaf.tier || node <= kClear) continue;
+    look.errors.of_neighbours += shown[node].errors.light[1];
+    shown[node].errors.of_neighbours += look.errors.light[1];
+  }
 }
 
 }  // namespace dlvr

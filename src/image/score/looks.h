@@ -41,20 +41,36 @@ struct Looks {
 
   bool are_of(const View& view) const { return transfer_ == view.transfer && surfaces_ == view.surfaces; }
 
-  static constexpr size_t kMostBytesPerBlock = sizeof(int32_t) + sizeof(Cloud) + sizeof(Look) + sizeof(Patchiness);
+  // A place in `shown`, kClear, or a branch.
+  using Node = int32_t;
+  static constexpr Node kClear = -1;
+  // A split block that holds a leaf that shows.
+  struct Branch {
+    TreeBox block;
+    std::array<Node, 8> children;
+  };
+  static bool is_branch(Node node) { return node < kClear; }
+  const Branch& branch(Node node) const { return branches[kClear - 1 - node]; }
+
+  static constexpr size_t kMostBytesPerBlock =
+      sizeof(Node) + sizeof(BlockId) + sizeof(Cloud) + sizeof(Look) + sizeof(Patchiness);
   size_t bytes() const;
 
   SensitivityTable sensitivities;
 
-  static constexpr int32_t kClear = -1;
-  std::vector<int32_t> index_of_block;  // Into `clouds` and `shown`, or kClear.
+  // The timestep's tree, without what is clear.
+  std::vector<Node> roots;
+  std::vector<Branch> branches;
+  // These three run alike, in order of id. Lengths are in the edges of each block's own tier.
+  std::vector<BlockId> ids;
   std::vector<Cloud> clouds;
   std::vector<Look> shown;
   std::vector<Patchiness> patchy;
 
  private:
   void add(const Summary& summary, const Palette& palette, const ErrorModel& model);
-  void meet_neighbours(const BlockTree& tree);
+  void graft(const IndexBox& grid, const TreeBox& leaf, Node node);
+  void meet_neighbours(const IndexBox& grid, const TreeBox& leaf, Look& look);
 
   Transfer transfer_;
   std::optional<Surfaces> surfaces_;

@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include <algorithm>
+#include <ranges>
 
 namespace dlvr {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr double kPixelSlack = 0.02;  // The picture may be that of rays up to a hundredth of a pixel off.
 constexpr double kRelativeSlack = 1e-14;
 constexpr double kLeastSlack = 1e-9;
+// A box whose outline's rectangle has so few pixels is held against each of their rays.
+constexpr int kMostPixelsTried = 2;
 constexpr double kLargeShareOfPicture = 1.0 / 16;
 
 Vec3 absolute(const Vec3& v) { return {{std::abs(v[0]), std::abs(v[1]), std::abs(v[2])}}; }
@@ -31,7 +34,11 @@ double block_length(const Geometry& geometry) {
 }
 
 Projection::Projection(const Geometry& geometry, const View& view)
-    : axes_(view.camera),
+    : geometry_(geometry),
+      clip_(view.clip.value_or(Box{{{-HUGE_VAL, -HUGE_VAL, -HUGE_VAL}}, {{HUGE_VAL, HUGE_VAL, HUGE_VAL}}})),
+      camera_(view.camera.position),
+      per_length_(1 / block_length(geometry)),
+      axes_(view.camera),
       perspective_(view.camera.lens == Lens::perspective),
       half_width_((view.width - 1) / 2.0 + kPixelSlack),
       half_height_((view.height - 1) / 2.0 + kPixelSlack),
@@ -44,32 +51,37 @@ Projection::Projection(const Geometry& geometry, const View& view)
   };
   bounds_ = {side(axes_.right, half_width_), side(-1 * axes_.right, half_width_), side(axes_.up, half_height_),
              side(-1 * axes_.up, half_height_), std::pair(axes_.forward, 0.0)};
-  for (int axis = 0; axis < 3; ++axis) place_faces(geometry, view, axis);
+  for (int axis = 0; axis < 3; ++axis) place_grid(axis);
   if (view.cut.empty()) return;
   const double length = block_length(geometry);
   cutter_.emplace(view.cut, view.camera.position, Vec3{{length, length, length}}, length);
 }
 
-void Projection::place_faces(const Geometry& geometry, const View& view, int axis) {
-  const auto face = [&](int index) {
-    return geometry.origin[axis] + geometry.spacing[axis] * std::min(index * geometry.block, geometry.shape[axis]);
+void Projection::place_grid(int axis) {
+  const auto voxels = std::views::iota(0, geometry_.shape[axis]);
+  const auto count = [&](const auto& holds) -> int32_t {
+    return std::ranges::partition_point(voxels, holds) - voxels.begin();
   };
-  const double low = view.clip ? view.clip->min[axis] : -HUGE_VAL, high = view.clip ? view.clip->max[axis] : HUGE_VAL;
-  const int count = geometry.grid().high[axis];
-  int first = 0, end = count;
-  while (first < end && (face(first + 1) <= low || high <= low)) ++first;
-  while (first < end && face(end - 1) >= high) --end;
-  blocks_.low[axis] = first;
-  blocks_.high[axis] = end;
-
-  const double camera = view.camera.position[axis], length = block_length(geometry);
-  for (int index = first; index <= end; ++index) {
-    faces_[axis].push_back((std::min(std::max(face(index), low), high) - camera) / length);
+  const double low = clip_.min[axis], high = clip_.max[axis] = std::max(clip_.max[axis], low);
+  const int32_t first = count([&](int32_t voxel) { return plane(axis, voxel + 1) <= low; });
+  const int32_t end = low < high ? count([&](int32_t voxel) { return plane(axis, voxel) < high; }) : 0;
+  if (first < end) {
+    voxels_.low[axis] = first, voxels_.high[axis] = end;
+    blocks_.low[axis] = first / geometry_.block, blocks_.high[axis] = (end - 1) / geometry_.block + 1;
   }
-  corner_[axis] = (face(0) - camera) / length;
-  block_size_[axis] = geometry.spacing[axis] * geometry.block / length;
-  const double reach = std::max({std::abs(face(0)), std::abs(face(count)), std::abs(camera)}) / length;
+  const double near = plane(axis, 0), far = plane(axis, geometry_.shape[axis]);
+  corner_[axis] = (near - camera_[axis]) * per_length_;
+  block_size_[axis] = geometry_.spacing[axis] * geometry_.block * per_length_;
+  const double reach = std::max({std::abs(near), std::abs(far), std::abs(camera_[axis])}) * per_length_;
   slack_[axis] = kLeastSlack + kRelativeSlack * reach;
+}
+
+bool Projection::is_on_edge(const TreeBox& box) const {
+  const int32_t edge = edge_of(box);
+  int faces = 0;
+  for (int axis = 0; axis < 3; ++axis)
+    faces += box.at[axis] * edge <= voxels_.low[axis] || (box.at[axis] + 1) * edge >= voxels_.high[axis];
+  return faces >= 2;
 }
 
 Ray Projection::ray(double column, double row) const {
@@ -150,12 +162,34 @@ void Projection::estimate_rays(const Vec3& centre, const Vec3& half, double shar
   footprint.path = 8 * half[0] * half[1] * half[2] * std::sqrt(dot(flux, flux));
 }
 
-std::optional<Footprint> Projection::footprint(const Index3& block) const {
+// The box lies in front of the camera.
+bool Projection::meets_a_ray(const Vec3& centre, const Vec3& half, const PixelRect& rect) const {
+  const double farthest = perspective_ ? length(centre) + length(half) : 1, aside = kPixelSlack * farthest / zoom_;
+  const Vec3 wider = half + Vec3{{aside, aside, aside}};
+  for (int row = rect.top; row <= rect.bottom; ++row) {
+    for (int column = rect.left; column <= rect.right; ++column) {
+      // A line meets a box unless a plane through the line and along an axis passes beside the box.
+      const auto [start, way] = ray(column, row);
+      const Vec3 moment = absolute(cross(centre - start, way)), size = absolute(way);
+      const auto passes_beside = [&](int a, int b, int c) {
+        return moment[a] > wider[b] * size[c] + wider[c] * size[b];
+      };
+      if (!passes_beside(0, 1, 2) && !passes_beside(1, 2, 0) && !passes_beside(2, 0, 1)) return true;
+    }
+  }
+  return false;
+}
+
+std::optional<Footprint> Projection::footprint(const TreeBox& box) const {
+  const int32_t edge = edge_of(box);
   Vec3 centre, half;
+#pragma GCC unroll 3
   for (int axis = 0; axis < 3; ++axis) {
-    const double* face = &faces_[axis][block[axis] - blocks_.low[axis]];
-    centre[axis] = (face[0] + face[1]) / 2;
-    half[axis] = (face[1] - face[0]) / 2 + slack_[axis];
+    const int32_t first = box.at[axis] * edge;
+    if (first >= voxels_.high[axis] || first + edge <= voxels_.low[axis]) return std::nullopt;
+    const double low = face(axis, first), high = face(axis, first + edge);
+    centre[axis] = (low + high) / 2;
+    half[axis] = (high - low) / 2 + slack_[axis];
   }
   if (is_outside(centre, half)) return std::nullopt;
 
@@ -170,6 +204,9 @@ std::optional<Footprint> Projection::footprint(const Index3& block) const {
   Footprint footprint{{first_pixel_from(rect.left, last_column_), last_pixel_up_to(rect.right, last_column_),
                        first_pixel_from(rect.top, last_row_), last_pixel_up_to(rect.bottom, last_row_)}};
   if (footprint.rect.left > footprint.rect.right || footprint.rect.top > footprint.rect.bottom) return std::nullopt;
+  const int pixels =
+      (footprint.rect.right - footprint.rect.left + 1) * (footprint.rect.bottom - footprint.rect.top + 1);
+  if (in_front && pixels <= kMostPixelsTried && !meets_a_ray(centre, half, footprint.rect)) return std::nullopt;
   footprint.pixel_size = (perspective_ ? std::max(dot(centre, axes_.forward), 0.5) : 1) / zoom_;
   if (in_front) {
     const ScreenRect shown{std::max(rect.left, -0.5), std::min(rect.right, last_column_ + 0.5),

@@ -4,10 +4,9 @@
 #include <algorithm>
 #include <limits>
 #include <optional>
-#include <vector>
 
 #include "common/view/view.h"
-#include "common/volume/geometry.h"
+#include "common/volume/tree_box.h"
 
 namespace dlvr {
 
@@ -45,7 +44,7 @@ struct Ray {
   Vec3 start, direction;
 };
 
-// A view of the block grid. Positions are counted from the camera, in block_length().
+// A view of one tier's blocks. Positions are counted from the camera, in block_length().
 class Projection {
  public:
   Projection(const Geometry& geometry, const View& view);
@@ -53,11 +52,16 @@ class Projection {
   // The blocks that the clip box leaves something of. It may be empty.
   const IndexBox& blocks() const { return blocks_; }
 
-  // Their faces along one axis, the outermost moved in to the clip box.
-  const std::vector<double>& faces(int axis) const { return faces_[axis]; }
+  // The plane below a voxel, moved in to the volume and the clip box.
+  double face(int axis, int32_t voxel) const {
+    return (std::clamp(plane(axis, voxel), clip_.min[axis], clip_.max[axis]) - camera_[axis]) * per_length_;
+  }
 
-  // For one of blocks(). Nothing only if no pixel's ray can meet it.
-  std::optional<Footprint> footprint(const Index3& block) const;
+  // For a block of the tier, or a part. Nothing only if no pixel's ray can meet it.
+  std::optional<Footprint> footprint(const TreeBox& box) const;
+
+  // Whether it touches an edge of the volume or of the clip box.
+  bool is_on_edge(const TreeBox& box) const;
 
   Ray ray(double column, double row) const;
 
@@ -74,13 +78,22 @@ class Projection {
   };
   using Corners = std::array<Point, 8>;
 
-  void place_faces(const Geometry& geometry, const View& view, int axis);
+  double plane(int axis, int32_t voxel) const {
+    return geometry_.origin[axis] + geometry_.spacing[axis] * std::min(voxel, geometry_.shape[axis]);
+  }
+  int32_t edge_of(const TreeBox& box) const { return geometry_.block >> (box.depth - box.tier); }
+  void place_grid(int axis);
+  bool meets_a_ray(const Vec3& centre, const Vec3& half, const PixelRect& rect) const;
   bool is_outside(const Vec3& centre, const Vec3& half) const;
   Corners corners_of(const Vec3& centre, const Vec3& half) const;
   ScreenRect rect_of(const Point& point) const;
   ScreenRect rect_of_part_in_view(const Corners& corners) const;
   void estimate_rays(const Vec3& centre, const Vec3& half, double share_in_view, Footprint& footprint) const;
 
+  Geometry geometry_;
+  Box clip_;
+  Vec3 camera_;
+  double per_length_;
   CameraAxes axes_;
   bool perspective_;
   double half_width_, half_height_;  // In pixels, to just past the outermost pixels' centres.
@@ -89,7 +102,7 @@ class Projection {
   std::array<std::pair<Vec3, double>, 5> bounds_;  // Rays stay where dot(first, position) + second >= 0.
   std::optional<RayCutter> cutter_;
   IndexBox blocks_;
-  std::array<std::vector<double>, 3> faces_;
+  IndexBox voxels_;  // Those that the clip box leaves something of.
   Vec3 corner_, block_size_;
   Vec3 slack_;  // More than rounding can move a face.
 };

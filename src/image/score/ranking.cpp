@@ -12,8 +12,8 @@
 #include "common/view/stripe.h"
 #include "common/volume/effort.h"
 #include "common/volume/far_places.h"
-#include "common/volume/picture_kind.h"
 #include "image/score/exact_share.h"
+#include "image/score/listing.h"
 #include "image/score/stopping.h"
 #include "image/score/survey.h"
 
@@ -47,28 +47,33 @@ constexpr std::array kErrorOfColours{0.0f, 2e-4f, 1e-3f, 4e-3f};
 // Absurd views overflow, and must still give numbers that can be sorted and summed.
 float bounded(float value, float least = 0) { return value > least ? std::min(value, 1e20f) : least; }
 
-struct Listed {
-  BlockId id;
-  TreeBox box;
-  int32_t look;
-  Footprint footprint;
+// How one tier's blocks are drawn.
+struct TierCosts {
+  TierCosts(const BlockTree& tree, int tier, const View& view, const BlockListing& listing, const Looks& looks)
+      : layout(tree.geometry(tier), listing.projection(tier).blocks(),
+               std::ranges::count(view.transfer.points, 0.0, &TransferPoint::opacity) > 0, tree.is_uniform()),
+        exact(tree.geometry(tier), view, looks.sensitivities) {
+    layout.has_surfaces = view.surfaces.has_value();
+    layout.has_opaque_surface = view.surfaces && std::ranges::count(view.surfaces->list, 1.0, &Surface::opacity) > 0;
+    layout.effort_of_colour = view.colour_by ? kEffortPerColouredStep : 0;
+  }
+
+  SceneLayout layout;
+  ExactShares exact;
 };
 
-std::vector<Listed> list_blocks(const BlockTree& tree, const Projection& projection, const Looks& looks) {
-  std::vector<Listed> listed;
-  listed.reserve(looks.shown.size());
-  tree.for_each_leaf_in(0, projection.blocks(), [&](BlockId id, const TreeBox& leaf) {
-    const int32_t look = looks.index_of_block[id];
-    if (look == Looks::kClear) return;
-    if (const auto footprint = projection.footprint(leaf.at)) listed.push_back({id, leaf, look, *footprint});
-  });
-  return listed;
-}
-
-bool is_on_edge(const Index3& at, const IndexBox& box) {
-  int faces = 0;
-  for (int axis = 0; axis < 3; ++axis) faces += at[axis] == box.low[axis] || at[axis] + 1 == box.high[axis];
-  return faces >= 2;
+// How much of its block's structure lies in a part, against an even share.
+float structure_of(const Listed& listed, const Looks& looks) {
+  const int32_t patchiness = looks.clouds[listed.look].patchiness;
+  if (!listed.box.is_part() || patchiness == Cloud::kEven) return 1;
+  const Patchiness& patchy = looks.patchy[patchiness];
+  const TreeBox part{{listed.box.at[0] & 1, listed.box.at[1] & 1, listed.box.at[2] & 1}};
+  float sum = 0;
+  for (int number = 0; number < 8; ++number) {
+    const auto [x, y, z] = part.octant(number).at;
+    sum += patchy.error_weight[patchy.map.kind(x + kPatchesPerEdge * (y + kPatchesPerEdge * z))];
+  }
+  return sum / 8;
 }
 
 // What lies around a block, on its rays.
@@ -79,17 +84,18 @@ struct Setting {
 };
 
 // The survey must have met the block.
-Setting setting_of(const SurveySums& surveyed) {
+Setting setting_of(const SurveySums& surveyed, float expected_structure) {
   const float trust = surveyed.rays / (surveyed.rays + kRaysToPlaceErrors);
-  const float errors_met = 1 + trust * (surveyed.weight / surveyed.path - 1);
+  const float errors_met = expected_structure + trust * (surveyed.weight / surveyed.path - expected_structure);
   return {errors_met * with_doubt(surveyed.seen_weight / surveyed.weight), surveyed.behind / surveyed.seen_weight,
           surveyed.heading / surveyed.path, errors_met};
 }
 
 RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& looks, const Survey& survey,
-                   const SceneLayout& layout, const ExactShares& exact, const Summary& summary) {
+                   const TierCosts& costs, const Summary& summary) {
+  const auto& [layout, exact] = costs;
   const Look& look = looks.shown[listed.look];
-  const SurveySums& surveyed = survey.block_sums[listed.look];
+  const SurveySums& surveyed = survey.sums[listed.sums];
   Footprint footprint = listed.footprint;
   if (std::max(surveyed.rays, footprint.rays / survey.pixels_per_ray) >= kRaysForTrust || footprint.rays == 0) {
     footprint.rays = surveyed.rays * survey.pixels_per_ray;
@@ -99,11 +105,12 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
 
   const Fullness fullness = setting.structure == 1 ? look.fullness : look.fullness.times(setting.structure);
   const Float4 exact_share =
-      layout.has_surfaces ? Float4{} : exact.of(listed.box.at, summary, look.sensitivity, footprint.rays);
-  RankedBlock block{.id = listed.id,
+      layout.has_surfaces ? Float4{} : exact.of(listed.box.group(1).at, summary, look.sensitivity, footprint.rays);
+  RankedBlock block{.id = looks.ids[listed.look],
                     .effort = predict_effort(footprint, fullness, exact_share, layout),
                     .weight = bounded(to_picture),
-                    .seen = bounded(predict_seen(footprint, fullness, layout.block_edge))};
+                    .seen = bounded(predict_seen(footprint, fullness, layout.block_edge, listed.box.is_part())),
+                    .part = part_of(listed.box)};
   const Float4 errors = look.errors.in_front_of(setting.behind, setting.heading);
   for (Level level = 1; level < kLevels; ++level) {
     block.error[level] = bounded(to_picture * errors[level], block.error[level - 1]);
@@ -210,31 +217,19 @@ size_t Ranker::kept_bytes() const { return state_->recent_bytes; }
 
 Ranking Ranker::rank(const View& asked, const std::stop_token& stop) const {
   throw_if_stopped(stop);
-  const NearZero near(state_->tree.geometry(), asked);
+  const NearZero near(state_->tree.geometry(state_->tree.finest_tier()), asked);
   const BlockTree tree = state_->tree.moved_to(near.geometry().origin);
-  const Geometry& geometry = tree.uniform_geometry();
   const View& view = near.view();
   const auto looks = state_->looks_under(view, stop);
-  const Projection projection(geometry, view);
-  std::vector<Listed> listed = list_blocks(tree, projection, *looks);
-  if (const PictureKind kind(geometry, view); !kind.shows_all()) {
-    std::erase_if(listed, [&](const Listed& block) {
-      const Summary& summary = state_->summaries[block.id];
-      return !kind.shows(tree.bounds_of(block.box), summary.min, summary.max);
-    });
-  }
+  const BlockListing listing(tree, state_->summaries, *looks, view);
+  const std::vector<Listed>& listed = listing.blocks;
   if (listed.empty()) return {};
 
   PixelRect rect;
   for (const Listed& block : listed) rect.include(block.footprint.rect);
-  const Survey survey = take_survey(geometry.grid(), projection, rect, *looks);
-  const bool has_gaps =
-      std::ranges::any_of(view.transfer.points, [](const TransferPoint& point) { return point.opacity == 0; });
-  SceneLayout layout(geometry, projection.blocks(), has_gaps);
-  layout.has_surfaces = view.surfaces.has_value();
-  layout.has_opaque_surface = view.surfaces && std::ranges::count(view.surfaces->list, 1.0, &Surface::opacity) > 0;
-  layout.effort_of_colour = view.colour_by ? kEffortPerColouredStep : 0;
-  const ExactShares exact(geometry, view, looks->sensitivities);
+  const Survey survey = take_survey(tree, listing.projection(0), rect, *looks, listing.parted);
+  std::vector<TierCosts> tiers;
+  for (int tier = 0; tier <= tree.finest_tier(); ++tier) tiers.emplace_back(tree, tier, view, listing, *looks);
   const float blocks_deep = std::cbrt(static_cast<float>(listed.size()));
   Ranking blocks;
   blocks.reserve(listed.size());
@@ -242,11 +237,13 @@ Ranking Ranker::rank(const View& asked, const std::stop_token& stop) const {
   Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
   for (const Listed& block : listed) {
     throw_if_stopped(stop);
-    if (const SurveySums& surveyed = survey.block_sums[block.look]; surveyed.seen_weight > 0)
-      setting = setting_of(surveyed);
-    blocks.push_back(assess(block, setting, *looks, survey, layout, exact, state_->summaries[block.id]));
-    if (!view.cut.empty()) add_effort_of_cut(tree, view.cut, block, layout, blocks_deep, cut_scenes, blocks.back());
-    blocks.back().is_on_edge = is_on_edge(block.box.at, projection.blocks());
+    const TierCosts& costs = tiers[block.box.tier];
+    if (const SurveySums& surveyed = survey.sums[block.sums]; surveyed.seen_weight > 0)
+      setting = setting_of(surveyed, structure_of(block, *looks));
+    blocks.push_back(assess(block, setting, *looks, survey, costs, state_->summaries[looks->ids[block.look]]));
+    if (!view.cut.empty())
+      add_effort_of_cut(tree, view.cut, block, costs.layout, blocks_deep, cut_scenes, blocks.back());
+    blocks.back().is_on_edge = listing.projection(block.box.tier).is_on_edge(block.box);
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }
   return sorted_by_score(blocks);

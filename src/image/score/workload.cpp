@@ -108,24 +108,26 @@ Fullness Fullness::times(float factor) const {
   return part;
 }
 
-float predict_seen(const Footprint& footprint, const Fullness& fullness, int block_edge) {
+float predict_seen(const Footprint& footprint, const Fullness& fullness, int block_edge, bool is_part) {
   constexpr int kTileLevel = 2;  // A cell of this level is as large as a tile.
   const float met = footprint.path * footprint.pixel_size * footprint.pixel_size;
-  const float side = std::cbrt(met) + static_cast<float>(kVoxelsPerCell << kTileLevel) / block_edge;
+  const float side =
+      (is_part ? 2 : 1) * (std::cbrt(met) + static_cast<float>(kVoxelsPerCell << kTileLevel) / block_edge);
   return (side < 1 ? side * side * side : 1) * fullness.of_cells[kTileLevel];
 }
 
 int scene_edge(int block, Level level) { return level == 0 ? kFinestCubeEdge : region_edge(block, level); }
 
-SceneLayout::SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps)
+SceneLayout::SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps, bool has_regions)
     : block_edge(geometry.block) {
-  const float blocks_across = std::cbrt(static_cast<float>(unclipped.count()));
+  const float blocks_across = std::cbrt(1.0f * unclipped.size(0) * unclipped.size(1) * unclipped.size(2));
   const float clipped = unclipped == geometry.grid() ? 0 : 1 / blocks_across;
   const float restarts = has_gaps ? kStartsAmongGaps : 0;
   for (Level level = 0; level < kLevels; ++level) {
     steps_per_edge[level] = block_length(geometry) / std::ranges::min(geometry.spacing) / (1 << level);
-    aims_per_block[level] = std::clamp(1.0f / scene_edge(geometry.block, level) + clipped, 1 / blocks_across, 1.0f);
-    starts_per_block[level] = level == 0 ? 1 : std::min(aims_per_block[level] + restarts, 1.0f);
+    aims_per_block[level] =
+        std::clamp(1.0f / scene_edge(geometry.block, has_regions ? level : 0) + clipped, 1 / blocks_across, 1.0f);
+    starts_per_block[level] = level == 0 || !has_regions ? 1 : std::min(aims_per_block[level] + restarts, 1.0f);
   }
 }
 

@@ -35,7 +35,8 @@ int scene_edge(int block, Level level);
 // How holders will draw a view's blocks.
 struct SceneLayout {
   // `unclipped` are the blocks that the clip box leaves. With gaps in the transfer function, some are left out.
-  SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps);
+  // The leaves of a tree with splits have no regions.
+  SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps, bool has_regions = true);
 
   int block_edge;
   bool has_surfaces = false, has_opaque_surface = false;
@@ -45,8 +46,8 @@ struct SceneLayout {
   Float4 aims_per_block{}, starts_per_block{};  // The shares of blocks for which a ray is aimed anew, and starts anew.
 };
 
-// The share of a block's level-0 tiles that rays meet, and that are not clear.
-float predict_seen(const Footprint& footprint, const Fullness& fullness, int block_edge);
+// The share of a block's or a part's level-0 tiles that rays meet, and that are not clear.
+float predict_seen(const Footprint& footprint, const Fullness& fullness, int block_edge, bool is_part);
 
 // By level. `exact_share` is the chance that the block is drawn in double precision.
 std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness, Float4 exact_share,
