@@ -2,6 +2,7 @@
 
 import { button, byId, input, select } from "./dom.js";
 import { onSlide, onView, showInFull } from "./fields.js";
+import { lengthInView } from "./mesh.js";
 import { digitsFor, exactDigits, rounded } from "./numbers.js";
 import { addScaled, boundsOf } from "./space.js";
 
@@ -60,11 +61,13 @@ function addSurfaceControls(model) {
 function addCutControls(model) {
   const [kind, slider] = /** @type {const} */ ([select("cut"), input("cut-place")]);
   /**
-   * The volume's centre, and the way from there to the slider's end.
-   * @param {number[]} towards
+   * The volume's centre, and the way from there to the slider's end. In a refined mesh it is what is in view.
+   * @param {View} view @param {Dataset} dataset @param {number[]} towards
    */
-  const trackOf = (towards) => {
-    const { min, max } = boundsOf(/** @type {Dataset} */ (model.dataset));
+  const trackOf = (view, dataset, towards) => {
+    if (dataset.refined)
+      return [view.camera.focus, towards.map((part) => (Math.sign(part) * lengthInView(view, dataset)) / 4)];
+    const { min, max } = boundsOf(dataset);
     const half = max.map((high, axis) => (high - min[axis]) / 2);
     return [addScaled(min, 1, half), half.map((size, axis) => size * Math.sign(towards[axis]))];
   };
@@ -73,20 +76,21 @@ function addCutControls(model) {
     if (!kind.value || !model.dataset) return delete view.cut;
     const isOctant = kind.value === "octant";
     if (isOctant) towards = towards.map((part) => Math.sign(part) || 1);
-    const [centre, way] = trackOf(towards);
+    const [centre, way] = trackOf(view, model.dataset, towards);
     const point = addScaled(centre, slider.valueAsNumber, way);
     view.cut = isOctant ? { octant: towards, centre: point } : { planes: [{ point, normal: towards }] };
   };
   kind.onchange = button("face-cut").onclick = () => model.change((view) => place(view, towardsCamera(view.camera)));
   onSlide(model, slider, (view) => place(view, view.cut?.octant ?? view.cut?.planes?.[0].normal ?? []));
-  onView(model, ({ cut }) => {
+  onView(model, (view) => {
+    const { cut } = view;
     const [plane, ...more] = cut?.planes ?? [];
     const isOther = cut?.box || more.length > 0 || (plane && cut?.octant);
     kind.value = isOther ? "other" : cut?.octant ? "octant" : plane ? "plane" : "";
     const [point, towards] = [cut?.centre ?? plane?.point, cut?.octant ?? plane?.normal];
     byId("cut-row").hidden = Boolean(isOther) || !point;
     if (!point || !model.dataset) return (slider.value = "0");
-    const [centre, way] = trackOf(towards);
+    const [centre, way] = trackOf(view, model.dataset, towards);
     const along = (/** @type {number[]} */ v) => v.reduce((sum, part, axis) => sum + part * towards[axis], 0);
     slider.value = String(along(addScaled(point, -1, centre)) / along(way));
   });

@@ -73,7 +73,7 @@ function legendOf({ dataset, leaves, finestTier }) {
  * About the length that fills the stage's height.
  * @param {View} view @param {Dataset} dataset
  */
-function lengthInView({ slice, camera }, dataset) {
+export function lengthInView({ slice, camera }, dataset) {
   if (slice) return heightOf(dataset, slice, byId("stage"));
   return Math.hypot(...dataset.shape.map((side, n) => side * dataset.spacing[n])) / camera.zoom;
 }
