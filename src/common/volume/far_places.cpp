@@ -20,7 +20,9 @@ bool can_aim(const Geometry& geometry, const View& view) {
   const double voxels = length(camera.position - geometry.origin) / std::ranges::max(geometry.spacing);
   const bool is_narrow =
       camera.lens == Lens::perspective && 2 * CameraAxes(camera).half_height / view.height < kNarrowPixel;
-  return voxels <= (is_narrow ? kFarthestWithNarrowPixels : kFarthestCamera);
+  const NearZero near(geometry, view);
+  const bool keeps_direction = near.view().camera.position != near.view().camera.target;
+  return keeps_direction && voxels <= (is_narrow ? kFarthestWithNarrowPixels : kFarthestCamera);
 }
 
 NearZero::NearZero(const Geometry& geometry, const View& view) : geometry_(geometry), given_(view) {

@@ -77,6 +77,9 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
   }
   if (request.colours) {
     ReadyTimestep colours = co_await colours_for(ready.facts->key, *request.colours, frame);
+    if (colours.facts->tree != ready.facts->tree)
+      throw Fault(FaultKind::conflict, "other_tree",
+                  "colour_by: the two datasets have different trees at this timestep");
     ready.colours = std::make_shared<const ReadyTimestep>(std::move(colours));
   }
   if (!request.expansion) {

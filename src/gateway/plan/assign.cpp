@@ -162,8 +162,8 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::
     found.push_back({holder, region});
   };
   const BlockTree& tree = timestep_.facts->tree;
-  for (Level region = finest; region > 0; --region) {
-    const TreeBox cube = tree.region_around(TreeBox::block(piece.box.low, piece.tier), region);
+  for (Level region = finest; region > 0 && tree.is_uniform(); --region) {
+    const TreeBox cube = tree.region_around(TreeBox::block(piece.box.low), region);
     if (!tree.blocks_of(cube).contains(piece.box)) continue;
     const RegionMap::Holders holders = region_holders(fleet_, timestep_, region, tree.id_of(cube));
     found.reserve(found.size() + holders.size() + kCopies);
@@ -180,6 +180,12 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::
     for (const HolderId holder : timestep_.spares_of(ranked_view_.ranking()[entries.front().rank].id)) add(holder, 0);
   }
   return found;
+}
+
+bool Assigner::is_scattered(const Piece& piece) const {
+  if (timestep_.facts->tree.is_uniform()) return false;
+  const Replicas& first = replicas(ranked_view_.entries(piece).front());
+  return std::ranges::find_first_of(first, replicas(ranked_view_.entries(piece).back())) == first.end();
 }
 
 bool Assigner::is_fragile(const Piece& piece, Level level) const {
@@ -201,7 +207,7 @@ bool Assigner::is_lost(const Piece& piece) const {
   std::array<std::optional<TreeBox>, kLevels> last_cubes;  // In depth order, a region's blocks come together.
   for (const RankedView::Entry& entry : ranked_view_.entries(piece)) {
     if (has_any(replicas(entry)) || has_any(timestep_.spares_of(ranked_view_.ranking()[entry.rank].id))) return false;
-    for (Level region = 1; region < kLevels; ++region) {
+    for (Level region = 1; region < kLevels && tree.is_uniform(); ++region) {
       const TreeBox cube = tree.region_around(entry, region);
       if (std::exchange(last_cubes[region], cube) == cube) continue;
       if (has_any(region_holders(fleet_, timestep_, region, tree.id_of(cube)))) return false;

@@ -15,22 +15,28 @@ constexpr uint64_t kMarks = 256;
 // A scene takes room for every place in its box, and the leaves of a deep tier may lie millions of places apart.
 constexpr double kMostPlacesPerBlock = 8;
 
+// About the edge of a subtree whose leaves have the same holders.
+constexpr int kVoxelsAcrossLeavesTogether = 128;
+
 // A sketch's rays may add this share to its mean squared error, and this much besides.
 constexpr double kSketchLossShare = 0.15, kSketchLoss = 10;
 
-template <class BoxOf>
-IndexBox box_around(std::span<const RankedView::Entry> entries, BoxOf box_of) {
-  IndexBox box = box_of(entries.front());
-  for (const RankedView::Entry& entry : entries) {
-    const IndexBox own = box_of(entry);
-#pragma GCC unroll 3
-    for (int axis = 0; axis < 3; ++axis) {
-      box.low[axis] = std::min(box.low[axis], own.low[axis]);
-      box.high[axis] = std::max(box.high[axis], own.high[axis]);
-    }
+// The blocks of one partial image.
+struct Cell {
+  void add(const Cell& other) {
+    first = std::min(first, other.first);
+    blocks += other.blocks;
+    sum += other.sum;
+    largest = std::max(largest, other.largest);
   }
-  return box;
-}
+  double pixels() const { return pixels_of_piece(sum, largest, blocks); }
+
+  TreeBox cube;
+  Rank first = ~Rank{0};
+  size_t blocks = 0;
+  double sum = 0, largest = 0;
+  RankedView::Layers parts;  // The cells of the level before, which level 0 has none of.
+};
 
 bool are_alike(const TreeBox& a, const TreeBox& b) { return a.depth == b.depth && a.tier == b.tier; }
 
@@ -80,11 +86,14 @@ RankedView::RankedView(const BlockTree& tree, const Camera& camera, Ranking rank
   }
   entries_.reserve(boxes.size());
   for (const Rank rank : front_to_back(tree.geometry(), camera, boxes)) entries_.push_back({boxes[rank], rank});
-  are_all_roots_ = std::ranges::all_of(boxes, [](const TreeBox& box) { return box.depth == 0; });
+  are_all_roots_ = tree.is_uniform() && std::ranges::all_of(boxes, [](const TreeBox& box) { return box.depth == 0; });
   if (!entries_.empty()) whole_ = piece_of(0, entries_.size());
   if (!are_all_roots_) most_layers_ = count_layers(entries_);
   add_marks();
-  add_layers();
+  tree.is_uniform() ? add_layers_of_regions() : add_layers_of_leaves();
+  for (size_t n = 1; n < marks_.size(); ++n) {
+    for (Level level = 0; level < kLevels; ++level) marks_[n].added[level] += marks_[n - 1].added[level];
+  }
   const RayGrid sketch = sketch_grid();
   sketch_costs_.reserve(entries_.size());
   for (const Entry& entry : entries_) sketch_costs_.push_back(cost(entry.rank, kCoarsest, sketch));
@@ -133,15 +142,8 @@ void RankedView::add_marks() {
   }
 }
 
-void RankedView::add_layers() {
+void RankedView::add_layers_of_regions() {
   const int block = tree_.geometry().block;
-  struct Cell {
-    TreeBox cube;
-    Rank first = ~Rank{0};
-    size_t blocks = 0;
-    double sum = 0, largest = 0;
-    Layers parts;  // The cells of the level before, which level 0 has none of.
-  };
   std::vector<Cell> cells;
   for (const Entry& entry : entries_) {
     const double pixels = ranking_[entry.rank].pixels;
@@ -154,33 +156,43 @@ void RankedView::add_layers() {
       const TreeBox cube = part.cube.group(edge);
       if (joined.empty() || joined.back().cube != cube) joined.push_back({cube});
       Cell& cell = joined.back();
-      cell.first = std::min(cell.first, part.first);
-      cell.blocks += part.blocks;
-      cell.sum += part.sum;
-      cell.largest = std::max(cell.largest, part.largest);
+      cell.add(part);
       cell.parts.pieces += 1;
-      if (level > 0) cell.parts.pixels += pixels_of_piece(part.sum, part.largest, part.blocks);
+      if (level > 0) cell.parts.pixels += part.pixels();
     }
     cells = std::move(joined);
     for (const Cell& cell : cells) {
       Mark& mark = *std::ranges::upper_bound(marks_, cell.first, {}, &Mark::rank);
-      const double pixels = pixels_of_piece(cell.sum, cell.largest, cell.blocks);
+      const double pixels = cell.pixels();
       if (level > 0) mark.added[level - 1] += {cell.parts.pieces - 1, std::max(cell.parts.pixels - pixels, 0.0)};
       if (level == kCoarsest) mark.added[level] += {1, pixels};
     }
   }
-  for (size_t n = 1; n < marks_.size(); ++n) {
-    for (Level level = 0; level < kLevels; ++level) marks_[n].added[level] += marks_[n - 1].added[level];
+}
+
+// A tree with splits has no regions. Leaves with near ids share their holders, and so a partial image at any level.
+void RankedView::add_layers_of_leaves() {
+  const int edge = std::max(kVoxelsAcrossLeavesTogether / tree_.geometry().block, 1), run = edge * edge * edge;
+  std::vector<Cell> cells(tree_.leaf_count() / run + 1);
+  for (Rank rank = 0; rank < ranking_.size(); ++rank)
+    cells[ranking_[rank].id / run].add({{}, rank, 1, ranking_[rank].pixels, ranking_[rank].pixels});
+  for (const Cell& cell : cells) {
+    if (cell.blocks > 0)
+      std::ranges::upper_bound(marks_, cell.first, {}, &Mark::rank)->added[kCoarsest] += {1, cell.pixels()};
   }
 }
 
 Piece RankedView::piece_of(uint32_t begin, uint32_t end) const {
-  const auto all = entries({begin, end});
-  if (are_all_roots_)
-    return {begin, end, 0, box_around(all, [](const Entry& entry) { return IndexBox::of(entry.at); })};
-  const int tier = std::ranges::max(all, {}, &Entry::tier).tier;
-  const IndexBox box = box_around(all, [&](const Entry& entry) { return entry.places_at(tier); });
-  return {begin, end, tier, overlap(box, tree_.geometry(tier).grid())};
+  if (!tree_.is_uniform()) return {begin, end};
+  IndexBox box = IndexBox::of(entries_[begin].ancestor(0).at);
+  for (const Entry& entry : entries({begin, end})) {
+#pragma GCC unroll 3
+    for (int axis = 0; axis < 3; ++axis) {
+      box.low[axis] = std::min(box.low[axis], entry.at[axis] >> entry.depth);
+      box.high[axis] = std::max(box.high[axis], (entry.at[axis] >> entry.depth) + 1);
+    }
+  }
+  return {begin, end, box};
 }
 
 std::vector<Piece> RankedView::split(const Piece& piece) const {

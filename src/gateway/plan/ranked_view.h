@@ -18,8 +18,7 @@ using Rank = uint32_t;
 // The visible blocks of one cube of the octree. Every ray meets any two disjoint pieces in the order of `begin`.
 struct Piece {
   uint32_t begin = 0, end = 0;  // In depth order.
-  int tier = 0;                 // The finest among its blocks.
-  IndexBox box;                 // Tight around its visible blocks, in blocks of that tier.
+  IndexBox box;                 // Tight around its visible blocks. Empty if the tree has splits.
 
   uint32_t size() const { return end - begin; }
 };
@@ -104,7 +103,8 @@ class RankedView {
  private:
   Piece piece_of(uint32_t begin, uint32_t end) const;
   void add_marks();
-  void add_layers();
+  void add_layers_of_regions();
+  void add_layers_of_leaves();
 
   BlockTree tree_;
   Ranking ranking_;
@@ -114,7 +114,7 @@ class RankedView {
   FewerRaysModel model_;
   std::vector<std::optional<Size>> fewer_rays_;
   std::vector<Entry> entries_;
-  bool are_all_roots_ = true;  // Whether each entry is a whole block of tier 0.
+  bool are_all_roots_ = true;  // Whether each entry is a whole block of a uniform dataset.
   uint32_t most_layers_ = 0;
   std::vector<Cost> sketch_costs_;
   std::vector<Mark> marks_;

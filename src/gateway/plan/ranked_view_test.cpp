@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "common/tiles/tile_index.h"
 #include "common/volume/test_trees.h"
 #include "gateway/plan/test_fleet.h"
 
@@ -86,17 +87,19 @@ void expect_splits_down_to_blocks(const BlockTree& tree, const RankedView& ranke
   const auto is_in_cube = [&](const RankedView::Entry& entry) { return cube.contains(entry); };
   EXPECT_TRUE(std::ranges::all_of(entries, is_in_cube));
   EXPECT_EQ(std::ranges::count_if(ranked_view.entries(ranked_view.whole()), is_in_cube), piece.size());
-  Box tight = tree.bounds_of(entries.front());
-  for (const RankedView::Entry& entry : entries) {
-    const Box own = tree.bounds_of(entry);
-    for (int axis = 0; axis < 3; ++axis) {
-      tight.min[axis] = std::min(tight.min[axis], own.min[axis]);
-      tight.max[axis] = std::max(tight.max[axis], own.max[axis]);
-    }
+  if (tree.is_uniform()) {
+    IndexBox tight = tree.blocks_of(entries.front());
+    for (const RankedView::Entry& entry : entries) tight = enclosing(tight, tree.blocks_of(entry));
+    EXPECT_EQ(piece.box, tight);
   }
-  EXPECT_EQ(piece.tier, std::ranges::max(entries, {}, &RankedView::Entry::tier).tier);
-  EXPECT_TRUE(tree.geometry(piece.tier).grid().contains(piece.box));
-  EXPECT_EQ(tree.geometry(piece.tier).bounds_of(piece.box), tight);
+  size_t next_entry = 0;
+  ranked_view.for_each_scene(piece, [&](const TreeRange& scene, std::span<const RankedView::Entry> own) {
+    EXPECT_EQ(own.data(), &entries[std::exchange(next_entry, next_entry + own.size())]);
+    EXPECT_TRUE(tree.is_uniform() || scene.places.count() <= 8 * std::ssize(own));
+    for (const RankedView::Entry& entry : own)
+      EXPECT_TRUE(scene.places.contains(IndexBox::of(entry.at)) && scene.box_at(entry.at) == entry);
+  });
+  EXPECT_EQ(next_entry, entries.size());
   if (piece.size() == 1) return;
 
   const std::vector<Piece> parts = ranked_view.split(piece);
@@ -122,13 +125,16 @@ TEST(RankedView, SplitsIntoAlignedCubesThatHoldEachBlockOnce) {
   }
 }
 
-TEST(RankedView, SplitsLeavesOfManyTiersLikewise) {
+TEST(RankedView, SplitsLeavesAndPartsOfManyTiersLikewise) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     const PlainTree plain = random_tree(seed);
     const BlockTree tree = BlockTree::parse(plain.geometry, plain.split);
     Ranking ranking;
-    for (BlockId id = 0; id < tree.leaf_count(); id += 1 + id % 3 / 2) ranking.push_back({.id = id});
+    for (BlockId id = 0; id < tree.leaf_count(); id += 1 + id % 3 / 2) {
+      for (const TreeBox& box : id % 4 == 0 ? tree.octants(tree.leaf(id)) : std::vector{tree.leaf(id)})
+        ranking.push_back({.id = id, .part = part_of(box)});
+    }
     const RankedView ranked_view(tree, kTestCamera, ranking);
     ASSERT_EQ(ranked_view.whole().size(), ranking.size());
     expect_splits_down_to_blocks(tree, ranked_view, ranked_view.whole());

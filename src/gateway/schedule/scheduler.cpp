@@ -6,6 +6,7 @@
 
 #include "common/base/timing.h"
 #include "common/protocol/receipts.h"
+#include "common/volume/far_places.h"
 
 namespace dlvr {
 namespace {
@@ -319,12 +320,17 @@ void Scheduler::deliver(Time now) {
 const std::shared_ptr<const Subject>& Scheduler::subject_of(Frame& frame, RayGrid grid) {
   if (frame.subjects[grid]) return frame.subjects[grid];
   const TimestepFacts& facts = *frame.timestep.facts;
-  View view = frame.request.view;
+  // Holders would move the fine tiers near zero and not the coarse ones, and these could then disagree on a ray in a
+  // face.
+  const NearZero near(facts.tree.geometry(facts.tree.finest_tier()), frame.request.view);
+  const bool is_moved = !facts.tree.is_uniform();
+  const Geometry geometry = is_moved ? facts.tree.moved_to(near.geometry().origin).geometry() : facts.geometry;
+  View view = is_moved ? near.view() : frame.request.view;
   view.fewer_rays = fewer_rays_of(view.pixels(), grid);
   std::optional<ColourField> colours;
   if (const auto& second = frame.timestep.colours) colours = {second->facts->key, second->facts->content};
   return frame.subjects[grid] =
-             std::make_shared<const Subject>(facts.key, facts.geometry, std::move(view), facts.content, colours);
+             std::make_shared<const Subject>(facts.key, geometry, std::move(view), facts.content, colours);
 }
 
 void Scheduler::send_orders(Frame& frame) {

@@ -12,7 +12,8 @@ namespace dlvr {
 // One stack may draw on many threads at once. The view must outlive it.
 class SceneStack {
  public:
-  // `geometry` is tier 0's. `ranges` run front to back, and `scenes` has the bricks of each.
+  // `geometry` is tier 0's, as NearZero leaves it for the tree's finest tier. `ranges` run front to back, and `scenes`
+  // has the bricks of each.
   SceneStack(const Geometry& geometry, const View& view, const std::shared_ptr<const Optics>& optics,
              std::span<const TreeRange> ranges, std::vector<Scene> scenes);
 

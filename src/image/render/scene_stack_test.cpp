@@ -82,7 +82,9 @@ std::vector<Light> draw(const BlockTree& tree, const VoxelSource& field, const V
     scene.bricks = {level == kMissing ? nullptr : brick_of(field, tree, boxes[n], level)};
     if (view.colour_by) scene.colours = {level == kMissing ? nullptr : brick_of(second, tree, boxes[n], level)};
   }
-  const SceneStack stack(tree.geometry(), view, make_optics(view.transfer), ranges, std::move(scenes));
+  const NearZero near(tree.geometry(tree.finest_tier()), view);
+  const SceneStack stack(tree.moved_to(near.geometry().origin).geometry(), near.view(), make_optics(view.transfer),
+                         ranges, std::move(scenes));
   std::vector<Light> picture(view.width * view.height);
   Stripe stripe;
   for (int index = 0; index < stripe_count(view.height); ++index) {
