@@ -25,7 +25,7 @@ std::string made_up_totals(const wire::Reduction& reduction, const wire::Reduced
     for (size_t bin = block % std::min<size_t>(totals.size(), 10); bin < totals.size(); bin += 10)
       totals.add(bin, {1, 0.1, 0.1, 0.1, 1, 1});
     if (!reduction.has_columns()) continue;
-    const IndexBox voxels = box_of(reduction).part_in(from_wire(reduction.geometry()), block).voxels;
+    const IndexBox voxels = box_of(reduction, 0).part_in(from_wire(reduction.geometry()), block).voxels;
     const std::vector<double> sums(face_of(voxels, reduction.columns().along()).count(), 1);
     const size_t places = picture_of(reduction).count() - sums.size() + 1;
     const PixelRun run{static_cast<uint32_t>(block * sums.size() % places), static_cast<uint32_t>(sums.size())};

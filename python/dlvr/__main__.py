@@ -148,6 +148,7 @@ def _add_slice(commands: Any) -> None:
     add("--max", type=numbers, metavar="X,Y,Z", help="its high corner")
     add("--timestep", type=int, help="by default, the first that is ready")
     add("--level", type=int, choices=range(4), help="by default, the finest with at most 2048 x 2048 voxels")
+    add("--tier", type=int, help="of a refined dataset: by default, likewise")
     add("--colormap", help="any of Matplotlib's")
     add("--scale", choices=["linear", "log", "symlog"])
     add("--range", type=numbers, metavar="LOW,HIGH", help="the values at the colormap's ends")
@@ -218,7 +219,8 @@ def _slice(args: argparse.Namespace) -> None:
     if args.up and isinstance(args.axis, str):
         raise ValueError("--up needs a direction for --axis, such as 0,0,1")
     with _client(args) as client:
-        which = {"timestep": args.timestep, "level": args.level} | ({"up": args.up} if args.up else {})
+        which = {"timestep": args.timestep, "level": args.level, "tier": args.tier}
+        which |= {"up": args.up} if args.up else {}
         plane = client.slice(args.dataset, args.axis, args.at, low=args.min, high=args.max, **which)
     plane.figure(colormap=args.colormap, scale=args.scale, range=args.range).savefig(args.output)
 

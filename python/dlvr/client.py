@@ -40,7 +40,7 @@ from .upload import (
     with_time_units,
 )
 from .volume import Sliceable, Volume
-from .voxels import READ_TIMEOUT_S, Triple, Voxels, all_ready, as_lengths, read_voxels, timestep_path, voxels_meeting
+from .voxels import READ_TIMEOUT_S, Triple, Voxels, all_ready, as_lengths, read_box, timestep_path
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
@@ -181,14 +181,16 @@ class Client(Reductions):
         *,
         timestep: int | None = None,
         level: int = 0,
+        tier: int | None = None,
     ) -> Voxels:
         """The voxels that meet the box between two points (x, y, z), by default the whole volume.
 
-        Level 0 is bit for bit what was saved, and level L has means of 2**L voxels a side.
+        Level 0 is bit for bit what was saved, and level L has means of 2**L voxels a side. A refined dataset gives
+        the finest tier that the box meets, unless `tier` names another.
         """
         dataset = self.dataset(name)
         timestep = _first_ready(dataset) if timestep is None else timestep
-        return read_voxels(self._gateways, dataset, timestep, level, *voxels_meeting(dataset, level, low, high))
+        return read_box(self._gateways, dataset, timestep, level, tier, (low, high))
 
     @overload
     def slice(self, name: str, axis: str = "z", at: float | None = None, **options: Any) -> Slice: ...
@@ -206,11 +208,13 @@ class Client(Reductions):
         high: Triple | None = None,
         timestep: int | None = None,
         level: int | None = None,
+        tier: int | None = None,
         **options: Any,
     ) -> Slice | Projection:
         """The plane of voxels that holds the coordinate `at` along an axis, by default the middle.
 
         `low` and `high` cut it to a box. Without a level, it takes the finest that gives at most 2048² voxels.
+        The same goes for a refined dataset's `tier`.
 
         Across any other direction (x, y, z), `at` is a point, and each pixel has the voxel that holds its centre.
         `options` are then those of project(), such as width. With a `level`, it may be of an expression.
@@ -219,12 +223,13 @@ class Client(Reductions):
             if level is None:
                 level = level_for_plane(self.dataset(name), low, high, options.get("width"))
             options |= {"low": low, "high": high, "timestep": timestep, "level": level}
+            options |= {} if tier is None else {"tier": tier}
             return self._picture({"kind": "slice", "axis": axis, "centre": at}, name, **options)
         if options:
             raise TypeError(f"a slice across {axis} takes no {', '.join(options)}: give a direction, such as (0, 0, 1)")
         dataset = self.dataset(name)
         timestep = _first_ready(dataset) if timestep is None else timestep
-        return read_slice(self._gateways, dataset, timestep, level, (axis, at), (low, high))
+        return read_slice(self._gateways, dataset, timestep, level, (axis, at), (low, high), tier)
 
     def upload(
         self,

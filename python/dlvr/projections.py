@@ -23,7 +23,7 @@ def _spelled(vector: list[float], digits: int = 3) -> str:
 
 def _slice_arguments(request: Json) -> Json:
     """Those of Client.slice that make this request."""
-    same = "axis", "up", "width", "pixels", "depth", "weight", "level", "timestep", "allow_missing"
+    same = "axis", "up", "width", "pixels", "depth", "weight", "level", "tier", "timestep", "allow_missing"
     sphere = request.get("sphere")
     return {key: request[key] for key in same if key in request} | {
         "name": request["dataset"],
@@ -75,6 +75,7 @@ class Projection:
         product = " \N{MULTIPLICATION SIGN} ".join(units) if all(units) else ""
         if request["dataset"] != dataset["name"]:
             dataset = dataset | {"field": request["dataset"], "units": ""}
+        request = request | ({"tier": first["tier"]} if dataset.get("refined") else {})
         what = dataset, request["axis"], kind, product, first["level"]
         if request["timesteps"] is None:
             return cls(values[0], *what, timesteps[0], missing[0], extent, request, plane)
@@ -85,6 +86,11 @@ class Projection:
             raise TypeError("only a series can be indexed: this projection's numbers are in .values")
         timestep, missing = int(self.timestep[index]), self.missing_blocks[index]
         return replace(self, values=self.values[index], timestep=timestep, missing_blocks=missing)
+
+    @property
+    def tier(self) -> int:
+        """Of a refined dataset: the one whose voxels give the pixels' size."""
+        return int(self.request.get("tier") or 0)
 
     @property
     def centres(self) -> list[npt.NDArray[np.float64]]:

@@ -25,14 +25,13 @@ class Reduced:
     timestep: Any
     time: Any = field(repr=False)  # NaN if the dataset has no times.
     count: Any  # Of the voxels that count.
-    weight: Any = field(repr=False)  # The sum of their weights, or their count.
-    voxel_volume: float = field(repr=False)
+    weight: Any = field(
+        repr=False
+    )  # The sum of their weights, or their count. Those of finer tiers are scaled by volume.
+    voxel_volume: float = field(repr=False)  # NaN for a refined dataset, whose voxels differ.
+    volume: Any = field(repr=False)  # Of the voxels that count.
     missing_blocks: list[Any] = field(repr=False)  # Empty, unless allow_missing=True.
     answer: Json = field(repr=False)  # The gateway's, for the first timestep.
-
-    @property
-    def volume(self) -> Any:
-        return self.count * self.voxel_volume
 
 
 @dataclass(frozen=True, eq=False)
@@ -116,9 +115,14 @@ class Histogram(_Binned):
     """Of two datasets, its arrays are indexed [first, second], as those of numpy.histogram2d are."""
 
     def figure(self, *, ax: Any = None, scale: str | None = None) -> Figure:
-        """Draws the weights, or the counts. `scale` is linear or log. Needs Matplotlib."""
-        label = "sum of weights" if "weight" in self.answer else "voxels"
-        return self._figure(np.where(self.count > 0, self.weight, np.nan), label, ax=ax, scale=scale)
+        """Draws the weights, or else counts or a refined dataset's volumes.
+
+        `scale` is linear or log. Needs Matplotlib.
+        """
+        label, shown = "sum of weights" if "weight" in self.answer else "voxels", self.weight
+        if "volume" in self.answer and "weight" not in self.answer:
+            label, shown = "volume", self.volume
+        return self._figure(np.where(self.count > 0, shown, np.nan), label, ax=ax, scale=scale)
 
 
 def _one_or_all(arrays: list[Any]) -> Any:
@@ -142,7 +146,9 @@ def _edges_around(centres: Any) -> Any:
 def from_answers(kind: type[_Result], answers: list[Json], is_series: bool) -> _Result:
     def read(key: str) -> Any:
         if key in ("dataset", "level", "voxel_volume", "integral_units"):
-            return answers[0][key]
+            return np.nan if answers[0][key] is None else answers[0][key]
+        if key == "volume" and key not in answers[0]:
+            return read("count") * read("voxel_volume")
         found = [answer.get(key, answer["count"]) if key == "weight" else answer[key] for answer in answers]
         if key == "missing_blocks":
             return found if is_series else found[0]

@@ -157,12 +157,16 @@ class Reductions:
         width   one length, or two: enough for all that counts
         pixels  along the longer side, or (across, up): one a voxel
         depth   only a slab this thick, around the centre
+
+        For a refined dataset, `tier` sets the pixels' size: by default, the finest that gives at most 1024² of them.
         """
         return self._picture({"kind": "projection", "axis": axis, "of": kind}, name, **options)
 
     def _picture(self, what: Json, name: str, /, **options: Any) -> Projection:
         units = _Units(self._gateways, name)
-        what |= {key: options.pop(key) for key in ("up", "centre", "width", "pixels", "depth") if key in options}
+        what |= {
+            key: options.pop(key) for key in ("up", "centre", "width", "pixels", "depth", "tier") if key in options
+        }
         for key in what.keys() & {"centre", "width", "depth"}:
             what[key] = units.convert(what[key], key)
         for key in what.keys() & {"axis", "up"}:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
@@ -16,7 +17,7 @@ from .frame import Json
 from .gateways import Gateways
 from .quantities import in_units
 from .style import new_figure, ours_unless_given_axes
-from .voxels import LEVELS, Triple, Voxels, as_lengths, bounds_of, read_voxels, voxels_meeting
+from .voxels import LEVELS, Triple, Voxels, as_lengths, at_tier, bounds_of, finest_tier_in, read_voxels, voxels_meeting
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
@@ -59,6 +60,7 @@ class Slice:
         high = voxels.origin + voxels.spacing * voxels.values.shape[::-1]
         where = {"axis": self.axis, "at": self.at, "low": voxels.origin.tolist(), "high": high.tolist()}
         what = {"name": voxels.dataset["name"], "timestep": voxels.timestep, "level": voxels.level}
+        what |= {"tier": voxels.tier} if voxels.dataset.get("refined") else {}
         return {"slice": what | where, "sha256": hashlib.sha256(voxels.values.data).hexdigest()}
 
     def figure(
@@ -78,8 +80,9 @@ class Slice:
         `colormap` is any of Matplotlib's. `scale` is linear, log or symlog. What is left out suits the slice's values.
         """
         dataset = self.voxels.dataset
-        digits = labels.digits_for(self.at, dataset["spacing"][AXES.index(self.axis)])
+        digits = labels.digits_for(self.at, at_tier(dataset, self.voxels.tier)["spacing"][AXES.index(self.axis)])
         title = f"{self.axis} = {labels.quantity(self.at, dataset.get('length_units'), digits)}"
+        title += f", tier {self.voxels.tier}" if dataset.get("refined") else ""
         when = self.voxels.timestep, self.voxels.level
         panel = Panel(self.values, dataset, *when, plane_axes(self.axis), self.extent, title, self.manifest)
         colours: Json = {"colormap": colormap, "scale": scale, "range": range, "linear_width": linear_width}
@@ -207,6 +210,7 @@ def read_slice(
     level: int | None,
     plane: tuple[str, float | None],
     window: tuple[Triple | None, Triple | None],
+    tier: int | None = None,
 ) -> Slice:
     """`plane` is an axis and a coordinate along it. `window` is a box in space, whose extent along that is ignored."""
     axis, at = plane[0], as_lengths(dataset, plane[1], "at")
@@ -220,8 +224,10 @@ def read_slice(
         [at if n == across else x for n, x in enumerate(whole if given is None else given)]
         for given, whole in zip(window, bounds, strict=True)
     )
-    for chosen in LEVELS if level is None else [level]:
-        first, stop = voxels_meeting(dataset, chosen, low, high)
-        if np.prod(stop - first) <= _USUAL_MOST_VOXELS:
+    tiers = [*range(finest_tier_in(gateways, dataset, timestep, low, high), -1, -1)] if tier is None else [tier]
+    levels = LEVELS if level is None else [level]
+    for chosen, of_tier in [(levels[0], each) for each in tiers] + [(each, tiers[-1]) for each in levels[1:]]:
+        first, stop = voxels_meeting(at_tier(dataset, of_tier), chosen, low, high)
+        if math.prod((stop - first).tolist()) <= _USUAL_MOST_VOXELS:
             break
-    return Slice(read_voxels(gateways, dataset, timestep, chosen, first, stop), axis, at)
+    return Slice(read_voxels(gateways, dataset, timestep, chosen, first, stop, of_tier), axis, at)

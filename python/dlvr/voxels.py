@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import math
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,7 @@ from .errors import Refused
 from .frame import Json
 from .gateways import Gateways, dataset_path
 from .quantities import in_units
+from .tree import Tree
 
 # Three numbers: x, y, z.
 Triple = Sequence[float]
@@ -31,6 +33,7 @@ _PART_VOXELS = 1 << 21
 _PART_BLOCKS = 4096
 _PART_BLOCK_VOXELS = 1 << 26
 _CALLS_AT_ONCE = 6
+_USUAL_MOST_VOXELS = 1024**3
 
 
 @dataclass(frozen=True, eq=False)
@@ -42,11 +45,12 @@ class Voxels:
     timestep: int
     level: int
     first_voxel: tuple[int, ...]  # x, y, z, counted in this level's voxels.
+    tier: int = 0  # Of a refined dataset.
 
     @property
     def spacing(self) -> npt.NDArray[np.float64]:
         """A voxel's size along x, y and z."""
-        return np.array([step * 2**self.level for step in self.dataset["spacing"]], float)
+        return np.array([step * 2**self.level for step in at_tier(self.dataset, self.tier)["spacing"]], float)
 
     @property
     def origin(self) -> npt.NDArray[np.float64]:
@@ -66,6 +70,19 @@ class Voxels:
 def bounds_of(dataset: Json) -> tuple[npt.NDArray[np.float64], npt.NDArray[np.float64]]:
     origin = np.array(dataset["origin"], float)
     return origin, origin + np.multiply(dataset["shape"], dataset["spacing"])
+
+
+def at_tier(dataset: Json, tier: int) -> Json:
+    """The description of one tier's grid."""
+    if tier == 0:
+        return dataset
+    if not dataset.get("refined"):
+        raise ValueError(f"{dataset['name']} is not refined, so its only tier is 0")
+    if tier not in range(30) or max(dataset["shape"]) << tier > 1 << 30:
+        raise ValueError(f"tier must be a whole number from 0 that gives sides of at most 2**30 voxels, not {tier!r}")
+    factors = [1 if side == 1 else 1 << tier for side in dataset["shape"]]
+    shape, spacing = np.multiply(dataset["shape"], factors), np.divide(dataset["spacing"], factors)
+    return dataset | {"shape": shape.tolist(), "spacing": spacing.tolist()}
 
 
 def as_lengths(dataset: Json, lengths: Any, name: str) -> Any:
@@ -122,12 +139,44 @@ def timestep_path(name: str, timestep: int, call: str, **query: Any) -> str:
     return f"{dataset_path(name)}/timesteps/{timestep}/{call}?{urlencode(listed, safe=',')}"
 
 
-def read_voxels(gateways: Gateways, dataset: Json, timestep: int, level: int, first: Indices, stop: Indices) -> Voxels:
+def finest_tier_in(gateways: Gateways, dataset: Json, timestep: int, low: Triple | None, high: Triple | None) -> int:
+    """Of the leaves that a box in space meets."""
+    if not dataset.get("refined"):
+        return 0
+    path = timestep_path(dataset["name"], timestep, "leaves", dataset_id=dataset["id"])
+    tree = Tree(dataset["shape"], dataset["block"], json.loads(gateways.call_for_bytes("GET", path))["split"])
+    first, stop = voxels_meeting(at_tier(dataset, tree.finest_tier), 0, low, high)
+    edges = (tree.block << (tree.finest_tier - tree.tiers))[:, None]
+    return int(tree.tiers[np.all((tree.places * edges < stop) & ((tree.places + 1) * edges > first), axis=1)].max())
+
+
+def read_box(
+    gateways: Gateways,
+    dataset: Json,
+    timestep: int,
+    level: int,
+    tier: int | None,
+    box: tuple[Triple | None, Triple | None],
+) -> Voxels:
+    """By default, from the finest tier that the box meets."""
+    chosen = finest_tier_in(gateways, dataset, timestep, *box) if tier is None else tier
+    first, stop = voxels_meeting(at_tier(dataset, chosen), level, *box)
+    if tier is None and chosen > 0 and math.prod((stop - first).tolist()) > _USUAL_MOST_VOXELS:
+        size = " x ".join(map(str, stop - first))
+        raise ValueError(
+            f"the box meets tier {chosen}, where it has {size} voxels: give a smaller box, or a lower tier"
+        )
+    return read_voxels(gateways, dataset, timestep, level, first, stop, chosen)
+
+
+def read_voxels(
+    gateways: Gateways, dataset: Json, timestep: int, level: int, first: Indices, stop: Indices, tier: int = 0
+) -> Voxels:
     values = np.empty((stop - first)[::-1], np.float32)
 
     def read(part: tuple[Indices, Indices]) -> None:
         low, high = part
-        query = {"min": low, "max": high, "level": level, "dataset_id": dataset["id"]}
+        query = {"min": low, "max": high, "level": level, "tier": tier, "dataset_id": dataset["id"]}
         path = timestep_path(dataset["name"], timestep, "voxels", **query)
         answer = gateways.call_for_bytes("GET", path, timeout_s=READ_TIMEOUT_S)
         place = tuple(map(slice, low - first, high - first))[::-1]
@@ -135,4 +184,4 @@ def read_voxels(gateways: Gateways, dataset: Json, timestep: int, level: int, fi
 
     with ThreadPoolExecutor(_CALLS_AT_ONCE) as pool:
         list(pool.map(read, _parts(first, stop, dataset["block"] >> level)))
-    return Voxels(values, dataset, timestep, level, tuple(first.tolist()))
+    return Voxels(values, dataset, timestep, level, tuple(first.tolist()), tier)

@@ -85,6 +85,15 @@ void require_combinable(const std::vector<const Dataset*>& datasets, std::span<c
   }
 }
 
+void require_same_leaves(const Dataset& one, const BlockTree& its_tree, const Dataset& other,
+                         const BlockTree& others_tree, uint32_t timestep) {
+  if (its_tree.packed() == others_tree.packed()) return;
+  throw Fault(
+      FaultKind::conflict, "other_tree",
+      fmt::format(R"(at timestep {}, "{}" has other leaves than "{}". Load both from one mesh, with the same options.)",
+                  timestep, other.name, one.name));
+}
+
 std::vector<uint32_t> all_timesteps(const Dataset& dataset) {
   std::vector<uint32_t> timesteps(dataset.timesteps);
   std::iota(timesteps.begin(), timesteps.end(), 0);

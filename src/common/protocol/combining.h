@@ -5,6 +5,7 @@
 #include <span>
 
 #include "common/protocol/dataset.h"
+#include "common/volume/block_tree.h"
 
 namespace dlvr {
 
@@ -14,6 +15,10 @@ std::optional<std::string> obstacle_to_combining(const Dataset& one, const Datas
 
 // Throws the obstacle between any two of them, as a bad_input Fault.
 void require_combinable(const std::vector<const Dataset*>& datasets, std::span<const uint32_t> timesteps);
+
+// Throws a conflict Fault unless their trees at this timestep have the same splits.
+void require_same_leaves(const Dataset& one, const BlockTree& its_tree, const Dataset& other,
+                         const BlockTree& others_tree, uint32_t timestep);
 
 // From 0 to its last.
 std::vector<uint32_t> all_timesteps(const Dataset& dataset);

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "common/base/fault.h"
+#include "common/volume/level_box.h"
 
 namespace dlvr {
 namespace {
@@ -59,6 +60,11 @@ void validate(const Dataset& dataset) {
   }
   require(dataset.times.empty() || dataset.times.size() == dataset.timesteps, "times: must have one for each timestep");
   require(std::ranges::all_of(dataset.times, [](double time) { return std::isfinite(time); }), "times: must be finite");
+}
+
+void require_tier(const Dataset& dataset, int tier) {
+  require(tier == 0 || dataset.refined, "tier: the dataset is not refined, so its only tier is 0");
+  require(has_tier(dataset.geometry, tier), "tier: it would have a side of over 2^30 voxels");
 }
 
 void require_uniform(const Dataset& dataset, std::string_view what) {

@@ -48,6 +48,9 @@ void validate(const Dataset& dataset);
 // For a call that does not take refined datasets. Throws a bad_input Fault that names it as `what`.
 void require_uniform(const Dataset& dataset, std::string_view what);
 
+// Throws a bad_input Fault unless a user may ask for its voxels at this tier.
+void require_tier(const Dataset& dataset, int tier);
+
 // For the names of datasets and users: 1 to 128 letters, digits, '.', '_' or '-', the first a letter or a digit.
 bool is_valid_name(std::string_view name);
 void validate_name(const std::string& name);

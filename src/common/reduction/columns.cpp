@@ -24,15 +24,25 @@ Number read(const std::byte* bytes) {
 double factor_of(const wire::Reduction& reduction) {
   const wire::Columns& columns = reduction.columns();
   if (columns.of() == wire::Columns::INTEGRAL && !columns.has_plane())
-    return from_wire(reduction.geometry()).spacing[columns.along()] * (1 << reduction.level());
+    return geometry_of(reduction, columns.tier()).spacing[columns.along()] * (1 << reduction.level());
   return columns.of() == wire::Columns::MIN ? -1 : 1;
 }
 
 }  // namespace
 
 IndexBox picture_of(const wire::Reduction& reduction) {
-  if (reduction.columns().has_plane()) return Sightlines(reduction).window;
-  return face_of(box_of(reduction).voxels, reduction.columns().along());
+  if (reduction.columns().has_plane()) return Sightlines(reduction, 0).window;
+  return face_of(box_of(reduction, reduction.columns().tier()).voxels, reduction.columns().along());
+}
+
+void frame_columns(wire::Reduction& reduction, int axis, int32_t low, int32_t high) {
+  for (int tier = 0; tier <= finest_tier(reduction); ++tier) {
+    const Geometry geometry = geometry_of(reduction, tier);
+    const IndexBox met = overlap(rescaled({{low, low, low}, {high, high, high}}, tier - reduction.columns().tier()),
+                                 geometry.voxels_of(geometry.grid(), static_cast<Level>(reduction.level())));
+    reduction.set_low(3 * tier + axis, met.low[axis]);
+    reduction.set_high(3 * tier + axis, met.high[axis]);
+  }
 }
 
 ColumnTotals::ColumnTotals(const wire::Reduction& reduction)

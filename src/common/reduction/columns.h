@@ -1,7 +1,8 @@
 // A projection: one number for each column of voxels along an axis, or for each ray of a plane.
 //
 // A holder's result has runs of pixels, which may overlap. Each is a PixelRun and then a double for each pixel: one
-// block's weighted sum, or its extreme. For means, the weights follow.
+// block's weighted sum, or its extreme. For means, the weights follow. Along an axis, sums count in voxels of the
+// picture's tier.
 #pragma once
 
 #include <span>
@@ -20,6 +21,9 @@ inline IndexBox face_of(IndexBox box, int along) {
 
 // The pixels that a reduction is for.
 IndexBox picture_of(const wire::Reduction& reduction);
+
+// For a projection along another axis: has its picture run from `low` to `high` along this one, in every tier's box.
+void frame_columns(wire::Reduction& reduction, int axis, int32_t low, int32_t high);
 
 // A picture is made in parts of at most so many pixels a side.
 constexpr int kPartSide = 1024;

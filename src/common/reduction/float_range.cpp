@@ -18,7 +18,7 @@ Fault out_of_range(const std::string& expression, const char* verb, double magni
 // A value below the least normal float is off by no more than that one is. So a sum is as good as any other if its
 // terms are that large on average.
 bool drowns_underflow(const BinSums& bin, bool is_weight) {
-  const double largest = std::max({-bin.low, bin.high, 0.0F}), least_sum = FLT_MIN * static_cast<double>(bin.count);
+  const double largest = std::max({-bin.low, bin.high, 0.0F}), least_sum = FLT_MIN * bin.volume;
   // The smallest weights may belong to the largest values.
   if (is_weight) return std::abs(bin.weights) >= least_sum && std::abs(bin.squares) >= least_sum * largest * largest;
   if (bin.weights == 0) return true;

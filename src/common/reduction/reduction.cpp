@@ -32,14 +32,47 @@ double least_square_reaching(double radius) {
   return square;
 }
 
+// Which of one tier's voxels may count, going by their places alone.
+class TierSieve {
+ public:
+  TierSieve(const wire::Reduction& reduction, int tier) : box_(box_of(reduction, tier)) {
+    const Geometry geometry = geometry_of(reduction, tier);
+    if (reduction.has_sphere()) places_.emplace_back(geometry, box_.level, reduction.sphere());
+    for (const wire::BinAxis& axis : reduction.axes()) {
+      if (axis.by() != wire::BinAxis::VALUE) places_.emplace_back(geometry, box_.level, axis);
+    }
+    if (reduction.columns().has_plane()) rays_.emplace(reduction, tier);
+  }
+
+  bool passes_some(const IndexBox& all) const {
+    const IndexBox voxels = overlap(all, box_.voxels);
+    if (is_empty(voxels) || (rays_ && rays_->pixels_meeting(voxels).count() == 0)) return false;
+    return std::ranges::none_of(places_,
+                                [&](const PlaceBins& place) { return place.slots_of(voxels).misses(place.bins()); });
+  }
+
+ private:
+  LevelBox box_;
+  std::vector<PlaceBins> places_;
+  std::optional<Sightlines> rays_;
+};
+
 }  // namespace
 
 void validate(const wire::Reduction& reduction) {
   const int fields = reduction.ranges_size();
   require_wire(wire::Reduction::Kind_IsValid(reduction.kind()), "kind");
   require_wire(reduction.level() >= 0 && reduction.level() <= kCoarsest, "level");
-  require_wire(reduction.low_size() == 3 && reduction.high_size() == 3, "box");
-  require_wire(box_of(reduction).lies_in(from_wire(reduction.geometry())), "box");
+  const int finest = finest_tier(reduction);
+  require_wire(reduction.low_size() == 3 * (finest + 1) && reduction.high_size() == reduction.low_size(), "box");
+  require_wire(has_tier(from_wire(reduction.geometry()), finest), "tier");
+  for (int tier = 0; tier <= finest; ++tier) {
+    const LevelBox box = box_of(reduction, tier);
+    const Geometry geometry = geometry_of(reduction, tier);
+    require_wire(std::ranges::equal(box.voxels.low, box.voxels.high, std::less_equal()) &&
+                     overlap(box.voxels, geometry.voxels_of(geometry.grid(), box.level)) == box.voxels,
+                 "box");
+  }
   require_wire(fields >= 1 && fields <= kMaxReducedFields && std::cmp_less(reduction.weight(), fields), "field");
   require_wire(reduction.formulas().empty() || reduction.formulas_size() == fields, "list of formulas");
   for (const wire::Formula& formula : reduction.formulas()) validate(formula, kMaxInputs);
@@ -49,7 +82,8 @@ void validate(const wire::Reduction& reduction) {
   require_wire(reduction.axes_size() <= kMaxBinAxes && bin_count(reduction) <= kMaxBins, "list of axes");
   const wire::Columns& columns = reduction.columns();
   require_wire(wire::Columns::Of_IsValid(columns.of()) && columns.along() >= 0 && columns.along() < 3, "projection");
-  require_wire(!columns.has_plane() || Sightlines(reduction).is_resolvable(), "plane");
+  require_wire(columns.tier() >= 0 && columns.tier() <= finest, "tier");
+  require_wire(!columns.has_plane() || Sightlines(reduction, finest).is_resolvable(), "plane");
   if (!reduction.has_sphere()) return;
   validate(reduction.sphere(), fields);
   require_wire(reduction.sphere().by() == wire::BinAxis::RADIUS && reduction.sphere().edges_size() == 2, "sphere");
@@ -71,11 +105,21 @@ size_t bin_count(const wire::Reduction& reduction) {
   return bins;
 }
 
-LevelBox box_of(const wire::Reduction& reduction) {
-  LevelBox box{.level = static_cast<Level>(reduction.level())};
-  std::ranges::copy(reduction.low(), box.voxels.low.begin());
-  std::ranges::copy(reduction.high(), box.voxels.high.begin());
+Geometry geometry_of(const wire::Reduction& reduction, int tier) {
+  return BlockTree(from_wire(reduction.geometry())).geometry(tier);
+}
+
+LevelBox box_of(const wire::Reduction& reduction, int tier) {
+  LevelBox box{.level = static_cast<Level>(reduction.level()), .tier = tier};
+  for (int axis = 0; axis < 3; ++axis) {
+    box.voxels.low[axis] = reduction.low(3 * tier + axis);
+    box.voxels.high[axis] = reduction.high(3 * tier + axis);
+  }
   return box;
+}
+
+Box bounds_of(const wire::Reduction& reduction) {
+  return box_of(reduction, finest_tier(reduction)).bounds(geometry_of(reduction, finest_tier(reduction)));
 }
 
 float float_at_least(double value) {
@@ -140,25 +184,15 @@ SlotRange PlaceBins::slots_of(const IndexBox& voxels) const {
   return {slot(least), slot(most)};
 }
 
-std::vector<BlockId> blocks_to_reduce(const wire::Reduction& reduction) {
-  const Geometry geometry = from_wire(reduction.geometry());
-  const LevelBox box = box_of(reduction);
-  std::vector<PlaceBins> places;
-  if (reduction.has_sphere()) places.emplace_back(geometry, box.level, reduction.sphere());
-  for (const wire::BinAxis& axis : reduction.axes()) {
-    if (axis.by() != wire::BinAxis::VALUE) places.emplace_back(geometry, box.level, axis);
-  }
-  std::optional<Sightlines> rays;
-  if (reduction.columns().has_plane()) rays.emplace(reduction);
+std::vector<BlockId> blocks_to_reduce(const wire::Reduction& reduction, const BlockTree& tree) {
+  std::vector<TierSieve> sieves;
+  for (int tier = 0; tier <= tree.finest_tier(); ++tier) sieves.emplace_back(reduction, tier);
+  const LevelBox box = box_of(reduction, 0);
+  const IndexBox roots = tree.is_uniform() ? box.blocks(tree.geometry()) : tree.geometry().grid();
   std::vector<BlockId> blocks;
-  const IndexBox met = box.blocks(geometry);
-  for (int64_t n = 0; n < met.count(); ++n) {
-    const BlockId block = geometry.block_id(met.at(n));
-    const IndexBox voxels = box.part_in(geometry, block).voxels;
-    if (rays && rays->pixels_meeting(voxels).count() == 0) continue;
-    const auto misses = [&](const PlaceBins& place) { return place.slots_of(voxels).misses(place.bins()); };
-    if (std::ranges::none_of(places, misses)) blocks.push_back(block);
-  }
+  tree.for_each_leaf_in(0, roots, [&](BlockId id, const TreeBox& leaf) {
+    if (sieves[leaf.tier].passes_some(tree.voxels_of(leaf, box.level))) blocks.push_back(id);
+  });
   return blocks;
 }
 

@@ -5,6 +5,7 @@
 
 #include "common/protocol/reduction.pb.h"
 #include "common/reduction/formula.h"
+#include "common/volume/block_tree.h"
 #include "common/volume/level_box.h"
 
 namespace dlvr {
@@ -12,6 +13,8 @@ namespace dlvr {
 // docs/reductions.md states these.
 constexpr int kMaxReducedFields = 5, kMaxBinAxes = 2, kMaxAxisBins = 8192, kMaxBins = 512 * 512;
 constexpr int64_t kMaxColumns = int64_t{16'384} * 16'384;
+// A picture of a refined dataset has the finest tier that gives no more, unless it names one.
+constexpr int64_t kUsualMostPixels = int64_t{1024} * 1024;
 
 // Larger totals wait on their holder until the gateway has room for them.
 constexpr size_t kMostSentTotalsBytes = 32 << 10;
@@ -21,7 +24,13 @@ void validate(const wire::Reduction& reduction);
 
 int input_count(const wire::Reduction& reduction);
 size_t bin_count(const wire::Reduction& reduction);
-LevelBox box_of(const wire::Reduction& reduction);
+// Its leaves are of tiers from 0 to this.
+inline int finest_tier(const wire::Reduction& reduction) { return reduction.low_size() / 3 - 1; }
+Geometry geometry_of(const wire::Reduction& reduction, int tier);
+// The voxels that count, if a leaf of this tier has them.
+LevelBox box_of(const wire::Reduction& reduction, int tier);
+// The finest tier's, in space.
+Box bounds_of(const wire::Reduction& reduction);
 
 inline double voxel_centre(const Geometry& geometry, Level level, int axis, int32_t index) {
   return geometry.origin[axis] + (index + 0.5) * (geometry.spacing[axis] * (1 << level));
@@ -63,6 +72,6 @@ class PlaceBins {
 };
 
 // Those that may have a voxel that counts, rising.
-std::vector<BlockId> blocks_to_reduce(const wire::Reduction& reduction);
+std::vector<BlockId> blocks_to_reduce(const wire::Reduction& reduction, const BlockTree& tree);
 
 }  // namespace dlvr

@@ -6,7 +6,8 @@
 
 namespace dlvr {
 
-Sightlines::Sightlines(const wire::Reduction& reduction) : half_depth_(reduction.columns().plane().depth() / 2) {
+Sightlines::Sightlines(const wire::Reduction& reduction, int tier)
+    : half_depth_(reduction.columns().plane().depth() / 2) {
   const wire::PicturePlane& plane = reduction.columns().plane();
   require_wire(plane.centre_size() == 3 && plane.normal_size() == 3 && plane.sides_size() == 2 && half_depth_ >= 0,
                "plane");
@@ -20,7 +21,7 @@ Sightlines::Sightlines(const wire::Reduction& reduction) : half_depth_(reduction
     window.high[n] = side.high();
     middle_[n] = (side.pixels() - 1) / 2.0;
   }
-  const Geometry geometry = from_wire(reduction.geometry());
+  const Geometry geometry = geometry_of(reduction, tier), finest = geometry_of(reduction, finest_tier(reduction));
   reach = half_depth_ > 0 ? half_depth_ : 1;
   for (int axis = 0; axis < 3; ++axis) {
     const double spacing = geometry.spacing[axis] * (1 << reduction.level());
@@ -34,7 +35,10 @@ Sightlines::Sightlines(const wire::Reduction& reduction) : half_depth_(reduction
     along[axis] = half_depth_ > 0 ? plane.normal(axis) / spacing : 0;
     centre_[axis] = (plane.centre(axis) - geometry.origin[axis]) / spacing;
     start[axis] = centre_[axis] - middle_[0] * across[axis] - middle_[1] * upward[axis];
-    if (along[axis] == 0) start[axis] += kGrazing;
+    // It is the same length in every tier, and a power of two scales without rounding, so all tiers agree on the side.
+    const double grazing =
+        std::max(kGrazing, 0x1p-48 * finest.shape[axis]) * (finest.spacing[axis] / geometry.spacing[axis]);
+    if (along[axis] == 0) start[axis] += grazing;
   }
 }
 

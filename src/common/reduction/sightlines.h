@@ -5,14 +5,15 @@
 
 namespace dlvr {
 
-// Places are in the level's voxels, and distances along a ray in the dataset's units.
+// Places are in one tier's voxels at the level, and distances along a ray in the dataset's units.
 class Sightlines {
  public:
-  // In voxels. A ray that runs this near to a face lies in it, and a shorter way through a voxel does not count.
+  // In the finest voxels. A ray that runs this near to a face lies in it, and a shorter way through a voxel does not
+  // count.
   static constexpr double kGrazing = 1e-9;
 
   // Throws the Fault for a malformed message.
-  explicit Sightlines(const wire::Reduction& reduction);
+  Sightlines(const wire::Reduction& reduction, int tier);
 
   // Whether doubles can tell its voxels apart, and its pixels.
   bool is_resolvable() const;

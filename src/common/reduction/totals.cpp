@@ -41,15 +41,27 @@ ReproducibleSum read_sum(CodedInputStream& in) {
   return sum;
 }
 
+Extreme read_extreme(CodedInputStream& in, int finest_tier) {
+  Extreme extreme{read_float(in)};
+  for (int32_t& index : extreme.voxel) index = static_cast<int32_t>(read_number(in) & INT32_MAX);
+  const uint64_t tier = read_number(in);
+  require_wire(std::cmp_less_equal(tier, finest_tier), "totals");
+  extreme.tier = static_cast<int>(tier);
+  return extreme;
+}
+
 }  // namespace
 
 Totals::Totals(const wire::Reduction& reduction)
     : counts_(bin_count(reduction)),
+      finest_tier_(std::max(finest_tier(reduction), 0)),
+      volumes_(finest_tier_ > 0 ? size() : 0),
       weights_(reduction.has_weight() ? size() : 0),
       moments_(reduction.kind() == wire::Reduction::COUNTS ? 0 : size()) {}
 
 void Totals::add(size_t bin, const BinSums& sums) {
   counts_[bin] += sums.count;
+  if (!volumes_.empty()) volumes_[bin].add(ReproducibleSum::of(sums.volume));
   if (!weights_.empty()) weights_[bin].add(ReproducibleSum::of(sums.weights));
   if (moments_.empty()) return;
   Moments& moments = moments_[bin];
@@ -67,12 +79,14 @@ std::string Totals::packed() const {
     CodedOutputStream out(&stream);
     for (const Extreme& extreme : {lowest, highest}) {
       write(extreme.value, out);
-      out.WriteVarint64(extreme.voxel);
+      for (const int32_t index : extreme.voxel) out.WriteVarint32(index);
+      out.WriteVarint32(extreme.tier);
     }
     for (size_t bin = 0, next = 0; bin < size(); ++bin) {
       if (counts_[bin] == 0) continue;
       out.WriteVarint64(bin - std::exchange(next, bin + 1));
       out.WriteVarint64(counts_[bin]);
+      if (!volumes_.empty()) write(volumes_[bin], out);
       if (!weights_.empty()) write(weights_[bin], out);
       if (moments_.empty()) continue;
       write(moments_[bin].values, out);
@@ -86,13 +100,13 @@ std::string Totals::packed() const {
 
 void Totals::add_packed(std::span<const std::byte> packed) {
   CodedInputStream in(reinterpret_cast<const uint8_t*>(packed.data()), static_cast<int>(packed.size()));
-  for (Extreme* extreme : {&lowest, &highest})
-    extreme->lower_to({read_float(in), static_cast<int64_t>(read_number(in) & INT64_MAX)});
+  for (Extreme* extreme : {&lowest, &highest}) extreme->lower_to(read_extreme(in, finest_tier_));
   for (size_t bin = 0; std::cmp_less(in.CurrentPosition(), packed.size()); ++bin) {
     const uint64_t gap = read_number(in);
     require_wire(gap < size() - bin, "totals");
     bin += gap;
     counts_[bin] += read_number(in);
+    if (!volumes_.empty()) volumes_[bin].add(read_sum(in));
     if (!weights_.empty()) weights_[bin].add(read_sum(in));
     if (moments_.empty()) continue;
     Moments& moments = moments_[bin];
@@ -104,10 +118,13 @@ void Totals::add_packed(std::span<const std::byte> packed) {
 }
 
 BinSums Totals::at(size_t bin) const {
-  BinSums sums{counts_[bin], weights_.empty() ? static_cast<double>(counts_[bin]) : weights_[bin].value()};
+  BinSums sums{counts_[bin]};
+  if (!volumes_.empty()) sums.volume = volumes_[bin].value();
+  sums.weights = weights_.empty() ? sums.volume : weights_[bin].value();
   if (moments_.empty()) return sums;
   const Moments& moments = moments_[bin];
-  return {sums.count, sums.weights, moments.values.value(), moments.squares.value(), moments.low, moments.high};
+  return {sums.count,   sums.weights, moments.values.value(), moments.squares.value(), moments.low,
+          moments.high, sums.volume};
 }
 
 }  // namespace dlvr

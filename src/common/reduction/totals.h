@@ -9,21 +9,32 @@
 
 namespace dlvr {
 
-// Of the voxels in one bin. Without a field of weights, each has a weight of 1.
+// Of the voxels in one bin. Without a field of weights, each has a weight of 1. Each term is multiplied by its
+// voxel's volume, in voxels of tier 0.
 struct BinSums {
   uint64_t count = 0;
   double weights = 0, values = 0, squares = 0;  // The last two are weighted.
   float low = HUGE_VALF, high = -HUGE_VALF;
+  double volume = static_cast<double>(count);
 };
 
 // Of equal values, the one that comes first in the volume wins.
 struct Extreme {
   void lower_to(const Extreme& other) {
-    if (std::pair(other.value, other.voxel) < std::pair(value, voxel)) *this = other;
+    if (other.is_below(*this)) *this = other;
+  }
+  bool is_below(const Extreme& other) const {
+    return value != other.value ? value < other.value : corner() < other.corner();
+  }
+  // In the finest voxels that there can be, with z first.
+  std::array<int64_t, 3> corner() const {
+    const int shift = kMaxTier - tier;
+    return {int64_t{voxel[2]} << shift, int64_t{voxel[1]} << shift, int64_t{voxel[0]} << shift};
   }
 
   float value = HUGE_VALF;
-  int64_t voxel = 0;  // Its offset in the whole level.
+  Index3 voxel{};
+  int tier = 0;
 };
 
 class Totals {
@@ -53,7 +64,8 @@ class Totals {
   };
 
   std::vector<uint64_t> counts_;
-  std::vector<ReproducibleSum> weights_;  // These two are empty unless the reduction needs them.
+  int finest_tier_ = 0;
+  std::vector<ReproducibleSum> volumes_, weights_;  // These three are empty unless the reduction needs them.
   std::vector<Moments> moments_;
 };
 

@@ -64,14 +64,14 @@ wire::Reduction weighted_bins(int count) {
 TEST(Totals, TravelWithOnlyTheBinsThatHaveVoxels) {
   Totals sent(weighted_bins(8000)), received(weighted_bins(8000));
   sent.add(7999, {3, 0.5, -2.25, 9, -4, 1});
-  sent.highest = {-1, 77};
+  sent.highest = {-1, {7, 0, 70}};
   const std::string packed = sent.packed();
   EXPECT_LT(packed.size(), 64);
   for (int n = 0; n < 2; ++n) received.add_packed(std::as_bytes(std::span(packed)));
   const BinSums bin = received.at(7999);
   EXPECT_EQ(std::tuple(bin.count, bin.weights, bin.values, bin.squares, bin.low, bin.high),
             std::tuple(6U, 1.0, -4.5, 18.0, -4.0F, 1.0F));
-  EXPECT_EQ(received.highest.voxel, 77);
+  EXPECT_EQ(received.highest.voxel, (Index3{7, 0, 70}));
   EXPECT_EQ(received.at(0).count, 0);
 
   EXPECT_THROW(Totals(weighted_bins(7999)).add_packed(std::as_bytes(std::span(packed))), Fault);

@@ -13,6 +13,31 @@ namespace dlvr {
 // Of a voxel. A point this near a voxel's face lies on it, so that 0.3 is in the fourth voxel of 0.1.
 constexpr double kRounding = 1e-6;
 
+IndexBox rescaled(const IndexBox& box, int shift) {
+  const auto scaled = [shift](int64_t place) {
+    return static_cast<int32_t>(shift >= 0 ? std::min<int64_t>(place << shift, INT32_MAX) : place >> -shift);
+  };
+  IndexBox met;
+  for (int axis = 0; axis < 3; ++axis) {
+    met.low[axis] = scaled(box.low[axis]);
+    met.high[axis] = shift >= 0 ? scaled(box.high[axis]) : scaled(box.high[axis] - 1) + 1;
+  }
+  return met;
+}
+
+bool has_tier(const Geometry& geometry, int tier) {
+  return tier >= 0 && tier <= kMaxTier && BlockTree(geometry).can_have(TreeBox::block({}, tier));
+}
+
+double voxel_share(const Geometry& geometry, int tier) {
+  return std::ldexp(1, -tier * static_cast<int>(3 - std::ranges::count(geometry.shape, 1)));
+}
+
+size_t LevelBox::bytes() const {
+  const double exact = 1.0 * sizeof(float) * voxels.size(0) * voxels.size(1) * voxels.size(2);
+  return static_cast<size_t>(std::min(exact, 0x1p62));
+}
+
 LevelBox LevelBox::meeting(const Geometry& geometry, Level level, const Box& box, const char* what) {
   LevelBox met{.level = level};
   for (int axis = 0; axis < 3; ++axis) {

@@ -4,7 +4,17 @@
 
 namespace dlvr {
 
-// A box of one level's voxels.
+// The cells that a box meets in a grid that is 2^shift times as fine. `shift` may be negative. It knows no faces, so
+// along an axis that is never refined, the result must be cut to the volume.
+IndexBox rescaled(const IndexBox& box, int shift);
+
+// Whether a refined dataset of this geometry could have the tier.
+bool has_tier(const Geometry& geometry, int tier);
+
+// The volume of a tier's voxel, as a share of one of tier 0.
+double voxel_share(const Geometry& geometry, int tier);
+
+// A box of one level's voxels. Its calls take the geometry of its tier.
 struct LevelBox {
   // The voxels that a box in space meets. A flat box gets those that hold it, and the volume's far faces belong to its
   // last voxels. Throws a bad_input Fault that calls the box `what`, if it meets none.
@@ -12,7 +22,8 @@ struct LevelBox {
 
   // In space. A coarse level's last voxels may reach past the volume.
   Box bounds(const Geometry& geometry) const;
-  size_t bytes() const { return voxels.count() * sizeof(float); }
+  // At most 2^62, though a deep tier can have more.
+  size_t bytes() const;
   // Whether it has any voxels, and all of them lie in the volume.
   bool lies_in(const Geometry& geometry) const;
   // The blocks that it meets.
@@ -26,6 +37,7 @@ struct LevelBox {
 
   Level level = 0;
   IndexBox voxels;
+  int tier = 0;
 };
 
 // What one read may ask for. docs/api.md states these.

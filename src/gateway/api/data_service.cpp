@@ -256,7 +256,6 @@ struct DataService::Parts {
                                         block_table.block_count())},
                            dataset);
     }
-    require_uniform(dataset->description, "frames");
     require_no_seams(dataset->description, block_table);
     ReadyTimestep ready{.replicas = block_table.shared_replicas()};
     ready.facts = co_await facts.get(block_table);
@@ -440,6 +439,7 @@ Async<Listing<std::vector<DatasetState>>> DataService::datasets() {
 Async<void> DataService::delete_dataset(std::string name, Permit permit) {
   co_await parts_->context.catalog.catch_up();
   co_await parts_->recovery.require_back(name, 0);
+  co_await parts_->recovery.require_known_leavers();
   co_await dlvr::delete_dataset(parts_->context, parts_->revocations, std::move(name), std::move(permit));
 }
 
@@ -475,11 +475,11 @@ Async<Listing<SavedBlocks>> DataService::saved_blocks(BlockPath path, bool check
   co_return Listing<SavedBlocks>{std::move(blocks), found.freshness, is_recovering};
 }
 
-Async<Geometry> DataService::geometry(BlockPath& path) {
+Async<BlockTree> DataService::tree_to_read(BlockPath& path, int tier) {
   const Listing<DatasetPtr> found = co_await parts_->fresh_dataset(path);
   path.dataset_id = found.value->id;
-  require_uniform(found.value->description, "values and slices");
-  co_return found.value->description.geometry;
+  require_tier(found.value->description, tier);
+  co_return co_await parts_->context.tree(found.value, path.timestep, FaultKind::conflict);
 }
 
 Async<BlockTree> DataService::tree(BlockPath& path) {

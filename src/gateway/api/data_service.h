@@ -131,8 +131,8 @@ class DataService {
   Async<std::string> read_block(BlockPath path);
   Async<Listing<std::vector<BlockHolder>>> block_holders(BlockPath path);
 
-  // Also ties the path to the dataset that has its name now.
-  Async<Geometry> geometry(BlockPath& path);
+  // For reading a tier's voxels. Also ties the path to the dataset that has its name now.
+  Async<BlockTree> tree_to_read(BlockPath& path, int tier);
   // After geometry(). See gateway/blocks/box_reading.h.
   Async<std::string> read_box(BlockPath path, LevelBox box, std::function<void()> still_wanted);
   // See gateway/reduce/reducing.h.

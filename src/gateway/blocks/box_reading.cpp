@@ -6,6 +6,7 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "common/protocol/voxels.pb.h"
+#include "common/volume/leaf_cut.h"
 #include "gateway/blocks/bulk_threads.h"
 #include "gateway/blocks/hedged_read.h"
 #include "gateway/blocks/reading.h"
@@ -31,15 +32,16 @@ struct Batch {
 void add_block(Batch& batch, const BlockTable& table, const LevelBox& box, BlockId block) {
   if (batch.cut_bytes == 0) {
     batch.replicas = table.replicas()[block];
-    *batch.request.mutable_geometry() = to_wire(table.geometry());
+    *batch.request.mutable_geometry() = to_wire(table.tree());
+    batch.request.set_tier(box.tier);
     batch.request.set_level(box.level);
     batch.request.mutable_low()->Add(box.voxels.low.begin(), box.voxels.low.end());
     batch.request.mutable_high()->Add(box.voxels.high.begin(), box.voxels.high.end());
   }
   add_key(*batch.request.mutable_blocks(), table.key_of(block));
-  const LevelBox part = box.part_in(table.geometry(), block);
-  batch.read_bytes += part.block_bytes(table.geometry());
-  batch.cut_bytes += part.bytes();
+  const LeafCut cut(table.tree(), block, box);
+  batch.read_bytes += cut.leaf_bytes();
+  batch.cut_bytes += cut.bytes();
 }
 
 void require_saved(const BlockTable& table, BlockId block) {
@@ -50,9 +52,7 @@ void require_saved(const BlockTable& table, BlockId block) {
 std::vector<Batch> batches_for(const BlockTable& table, const LevelBox& box) {
   std::vector<Batch> batches;
   std::map<Replicas, size_t> open;
-  const IndexBox blocks = box.blocks(table.geometry());
-  for (int64_t n = 0; n < blocks.count(); ++n) {
-    const BlockId block = table.geometry().block_id(blocks.at(n));
+  for (const BlockId block : leaves_meeting(table.tree(), box)) {
     require_saved(table, block);
     const auto [entry, is_new] = open.try_emplace(table.replicas()[block], batches.size());
     if (is_new) batches.emplace_back();
@@ -75,9 +75,11 @@ class BoxReader {
       : context_(context), dataset_(std::move(dataset)), timestep_(timestep), box_(box) {}
 
   Async<std::string> read(std::function<void()> still_wanted) {
+    co_await context_.tree(dataset_, timestep_, FaultKind::conflict);
     const BlockTable table = co_await context_.block_table(dataset_, timestep_);
     const auto plan = [&] {
       bytes_.resize(box_.bytes());
+      paste_.emplace(table.tree(), box_, std::span(reinterpret_cast<float*>(bytes_.data()), box_.voxels.count()));
       return batches_for(table, box_);
     };
     std::vector<Batch> batches = co_await run_on(bulk_threads(), plan);
@@ -90,6 +92,8 @@ class BoxReader {
       for (const BlockId block : batch->request.blocks().blocks()) co_await read_alone(block, places);
     };
     co_await for_each_index(batches.size(), kBatchesAtOnce, read_batch);
+    const auto finish = [&] { paste_->finish(); };
+    if (table.tree().finest_tier() > box_.tier) co_await run_on(bulk_threads(), finish);
     co_return std::move(bytes_);
   }
 
@@ -130,12 +134,7 @@ class BoxReader {
 
   void paste(const Batch& batch, const Attachment& cut) {
     std::span from(reinterpret_cast<const float*>(cut.bytes().data()), cut.size() / sizeof(float));
-    const std::span to(reinterpret_cast<float*>(bytes_.data()), bytes_.size() / sizeof(float));
-    for (const BlockId block : batch.request.blocks().blocks()) {
-      const IndexBox part = box_.part_in(dataset_->description.geometry, block).voxels;
-      copy_overlap(part, from, box_.voxels, to);
-      from = from.subspan(part.count());
-    }
+    for (const BlockId block : batch.request.blocks().blocks()) paste_->add(block, from);
   }
 
   Context& context_;
@@ -143,6 +142,7 @@ class BoxReader {
   const uint32_t timestep_;
   const LevelBox box_;
   std::string bytes_;
+  std::optional<BoxPaste> paste_;
 };
 
 }  // namespace

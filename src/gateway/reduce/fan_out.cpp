@@ -240,6 +240,7 @@ class Round {
     order.set_id(mailbox_->wanted[holder] = ++last_id);
     order.set_time_ms(time / 1ms);
     *order.mutable_reduction() = job_.reduction;
+    *order.mutable_tree() = to_wire(fields_[0].table.tree());
     for (const Places& places : fields_) describe(places, blocks, holder, *order.add_fields());
     // Each of a holder's threads may begin a block at the last moment.
     const auto fetches = [](const wire::FieldBlocks& field) { return !field.elsewhere().empty(); };

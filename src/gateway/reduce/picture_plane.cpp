@@ -50,6 +50,12 @@ bool crosses_periodic_face(const wire::BinAxis& sphere, const Geometry& geometry
   });
 }
 
+double voxels_along(Vec3 side, double side_length, const Vec3& spacing) {
+  constexpr double kSpare = 1e-6;  // Of a pixel: rounding adds none.
+  for (int axis = 0; axis < 3; ++axis) side[axis] /= spacing[axis];
+  return std::max(1.0, std::ceil(side_length * length(side) - kSpare));
+}
+
 Fault out_of_proportion() {
   return {FaultKind::bad_input, "bad_request",
           "the centre or the width is out of all proportion to the voxels: give them in the dataset's units"};
@@ -85,10 +91,10 @@ PlaneRequest::PlaneRequest(const JsonField& request, bool is_slice) : depth_(is_
   }
 }
 
-void PlaneRequest::place_in(wire::Reduction& reduction) const {
-  constexpr double kSpare = 1e-6;  // Of a pixel: rounding adds none.
-  const Geometry geometry = from_wire(reduction.geometry());
-  const LevelBox box = box_of(reduction);
+void PlaneRequest::place_in(wire::Reduction& reduction, std::optional<int> tier) const {
+  const int finest = finest_tier(reduction);
+  const Geometry geometry = geometry_of(reduction, finest);
+  const LevelBox box = box_of(reduction, finest);
   const Box bounds = box.bounds(geometry);
   const Vec3 middle = 0.5 * (bounds.min + bounds.max), spacing = (1 << box.level) * geometry.spacing;
   // A coarse level's last voxels may reach past the volume, which must not move a slice.
@@ -100,20 +106,23 @@ void PlaneRequest::place_in(wire::Reduction& reduction) const {
 
   std::array<double, 2> lengths{}, pixels{};
   for (int n = 0; n < 2; ++n) {
-    Vec3 voxels_per_length{};
     double voxel_width = 0;
     lengths[n] = 2 * std::abs(dot(sides_[n], middle - centre));
     for (int axis = 0; axis < 3; ++axis) {
       lengths[n] += std::abs(sides_[n][axis]) * spacing[axis] * box.voxels.size(axis);
       voxel_width += std::abs(sides_[n][axis]) * spacing[axis];
-      voxels_per_length[axis] = sides_[n][axis] / spacing[axis];
     }
     if (reduction.has_sphere() && !crosses_periodic_face(reduction.sphere(), geometry))
       lengths[n] =
           std::min(lengths[n], 2 * (reduction.sphere().edges(1) + std::abs(dot(sides_[n], off_sphere))) + voxel_width);
     if (lengths_) lengths[n] = (*lengths_)[n];
     if (!std::isfinite(lengths[n])) throw out_of_proportion();
-    pixels[n] = pixels_ ? (*pixels_)[n] : std::max(1.0, std::ceil(lengths[n] * length(voxels_per_length) - kSpare));
+  }
+  for (int tried = tier.value_or(finest); tried >= 0; --tried) {
+    reduction.mutable_columns()->set_tier(tried);
+    const Vec3 voxel = (1 << box.level) * geometry_of(reduction, tried).spacing;
+    for (int n = 0; n < 2; ++n) pixels[n] = pixels_ ? (*pixels_)[n] : voxels_along(sides_[n], lengths[n], voxel);
+    if (tier || pixels_ || pixels[0] * pixels[1] <= kUsualMostPixels) break;
   }
   for (int n = 0; n < 2 && keeps_proportion_; ++n)
     pixels[n] = std::max(1.0, std::round(pixels[n] * (lengths[n] / std::ranges::max(lengths))));
@@ -134,7 +143,7 @@ void PlaneRequest::place_in(wire::Reduction& reduction) const {
     side.set_pixels(static_cast<int32_t>(pixels[n]));
     side.set_high(side.pixels());
   }
-  if (!Sightlines(reduction).is_resolvable()) throw out_of_proportion();
+  if (!Sightlines(reduction, finest).is_resolvable()) throw out_of_proportion();
 }
 
 }  // namespace dlvr

@@ -53,8 +53,7 @@ wire::Reduction part_of(const wire::Reduction& whole, size_t number) {
       side.set_low(low);
       side.set_high(high);
     } else if (axis != whole.columns().along()) {
-      part.set_low(axis, low);
-      part.set_high(axis, high);
+      frame_columns(part, axis, low, high);
     }
   }
   return part;
@@ -90,9 +89,17 @@ std::string part_line(const wire::Reduction& whole, const wire::Reduction& part,
 }
 
 Json projection_json(const wire::Reduction& whole) {
-  const Box bounds = box_of(whole).bounds(from_wire(whole.geometry()));
-  Json json = {
-      {"level", whole.level()}, {"shape", shape_of(whole)}, {"min", to_json(bounds.min)}, {"max", to_json(bounds.max)}};
+  const int tier = whole.columns().tier();
+  Box bounds = bounds_of(whole);
+  for (int axis = 0; axis < 3 && !whole.columns().has_plane(); ++axis) {
+    if (axis != whole.columns().along())
+      bounds.max[axis] = box_of(whole, tier).bounds(geometry_of(whole, tier)).max[axis];
+  }
+  Json json = {{"level", whole.level()},
+               {"tier", tier},
+               {"shape", shape_of(whole)},
+               {"min", to_json(bounds.min)},
+               {"max", to_json(bounds.max)}};
   if (whole.columns().has_plane()) json["plane"] = plane_json(whole.columns().plane());
   return json;
 }

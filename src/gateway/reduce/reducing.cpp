@@ -62,7 +62,9 @@ class Reducer {
     co_await find_data();
     co_await require_combinable_data();
     require_unmistakable_words();
-    const wire::Reduction selection = placed(request_, geometry(), periodic());
+    require_tier(datasets_[0]->description, request_.tier.value_or(0));
+    const int finest = co_await compare_trees();
+    const wire::Reduction selection = placed(request_, geometry(), finest, periodic());
     passes_ = timesteps_.size() * (1 + std::ranges::count_if(request_.bins, needs_extremes));
     if (selection.has_columns()) passes_ *= part_count(selection);
     wire::Reduction reduction = selection;
@@ -97,7 +99,7 @@ class Reducer {
         totals = {};
         return line_for(std::move(json), timestep);
       };
-      const size_t most_left_out = request_.left_out.size() * geometry().block_count();
+      const size_t most_left_out = request_.left_out.size() * most_leaves_;
       const size_t lists = is_first ? timesteps_.size() + datasets_[0]->description.times.size() + most_left_out : 0;
       line = co_await off_loop_if_large(totals.size() + missing.size() + lists, write);
     }
@@ -120,7 +122,6 @@ class Reducer {
       std::optional<DatasetId> id;
       if (request_.input_ids.contains(name)) id = request_.input_ids.at(name);
       datasets_.push_back(co_await find_same_dataset(context_, name, id, last));
-      require_uniform(datasets_.back()->description, "reductions");
     }
     if (timesteps_.empty()) {
       co_await find_ready_timesteps();
@@ -163,6 +164,26 @@ class Reducer {
     descriptions.reserve(all.size());
     for (const DatasetPtr& dataset : all) descriptions.push_back(&dataset->description);
     require_combinable(descriptions, timesteps_);
+  }
+
+  // Gives the finest tier of any timestep.
+  Async<int> compare_trees() {
+    int finest = 0;
+    most_leaves_ = geometry().block_count();
+    if (std::ranges::none_of(datasets_, [](const DatasetPtr& each) { return each->description.refined; })) co_return 0;
+    TimeSlice slice;
+    for (const uint32_t timestep : timesteps_) {
+      const BlockTable first = co_await saved_timestep(context_, datasets_[0], timestep);
+      for (const DatasetPtr& dataset : datasets_) {
+        const BlockTable table = co_await saved_timestep(context_, dataset, timestep);
+        require_same_leaves(datasets_[0]->description, first.tree(), dataset->description, table.tree(), timestep);
+      }
+      finest = std::max(finest, first.tree().finest_tier());
+      most_leaves_ = std::max<size_t>(most_leaves_, first.block_count());
+      co_await hooks_.tick(0);
+      co_await slice.yield_if_spent();
+    }
+    co_return finest;
   }
 
   // A field such as "x" is a coordinate, if there is no such dataset and another gives the grid.
@@ -286,8 +307,9 @@ class Reducer {
   Async<Sums> pass(wire::Reduction& reduction, const std::vector<std::string>& fields, uint32_t timestep,
                    std::vector<BlockId>& missing) {
     FanOut job{datasets_, timestep, reduction, {}, request_.allows_missing};
+    const BlockTree tree = co_await context_.tree(datasets_[0], timestep, FaultKind::conflict);
     const auto begin = [&] {
-      job.blocks = blocks_to_reduce(reduction);
+      job.blocks = blocks_to_reduce(reduction, tree);
       if (const auto found = request_.left_out.find(timestep); found != request_.left_out.end()) {
         std::ranges::set_intersection(job.blocks, found->second, std::back_inserter(missing));
       }
@@ -295,7 +317,7 @@ class Reducer {
       std::erase_if(job.blocks, [&](BlockId block) { return std::ranges::binary_search(missing, block); });
       return Sums(reduction);
     };
-    const size_t size = reduction.has_columns() ? SIZE_MAX : bin_count(reduction) + geometry().block_count();
+    const size_t size = reduction.has_columns() ? SIZE_MAX : bin_count(reduction) + tree.leaf_count();
     Sums totals = co_await off_loop_if_large(size, begin);
     job.room = hooks_.room;
     job.take = [&](Parcel<wire::Reduced> answer) -> Async<> {
@@ -364,7 +386,7 @@ class Reducer {
   std::vector<uint32_t> timesteps_;
   std::array<Magnitudes, kMaxReducedFields> magnitudes_;  // By field, in this timestep.
   double share_done_ = 0;                                 // It does not fall when a pass is repeated.
-  size_t passes_ = 1;
+  size_t passes_ = 1, most_leaves_ = 0;
   double passes_done_ = 0;
 };
 

@@ -43,7 +43,7 @@ bool rises(const google::protobuf::RepeatedField<double>& edges) {
          std::ranges::adjacent_find(edges, [](double a, double b) { return !(a < b); }) == edges.end();
 }
 
-Box bounds_of(const JsonField& field) {
+Box box_in(const JsonField& field) {
   field.allow_only({"min", "max"});
   const auto min = field.find("min"), max = field.find("max");
   return {min ? min->vec3() : Vec3{{-HUGE_VAL, -HUGE_VAL, -HUGE_VAL}},
@@ -62,8 +62,8 @@ wire::BinAxis sphere_of(const JsonField& field) {
 
 // From the centre, or along the axis, as far as voxels can count.
 std::array<double, 2> reach_of(const wire::BinAxis& axis, const wire::Reduction& reduction, bool is_log) {
-  const Geometry geometry = from_wire(reduction.geometry());
-  const Box bounds = box_of(reduction).bounds(geometry);
+  const Geometry geometry = geometry_of(reduction, finest_tier(reduction));
+  const Box bounds = bounds_of(reduction);
   if (axis.by() != wire::BinAxis::RADIUS) return {bounds.min[axis.by()], bounds.max[axis.by()]};
   Vec3 farthest{};
   for (int n = 0; n < 3; ++n) {
@@ -74,6 +74,48 @@ std::array<double, 2> reach_of(const wire::BinAxis& axis, const wire::Reduction&
   if (std::ranges::equal(reduction.sphere().centre(), axis.centre()))
     radius = std::min(radius, reduction.sphere().edges(1));
   return {is_log ? std::min(std::ranges::min(geometry.spacing) * (1 << reduction.level()), radius) / 2 : 0, radius};
+}
+
+// Adds the next tier's voxels whose centres lie in the box.
+void add_tier(wire::Reduction& reduction, const std::optional<Box>& box) {
+  const Geometry geometry = geometry_of(reduction, finest_tier(reduction) + 1);
+  const auto level = static_cast<Level>(reduction.level());
+  const IndexBox all = geometry.voxels_of(geometry.grid(), level);
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto indices = std::views::iota(0, all.high[axis]);
+    const auto first_from = [&](double place) {
+      const auto centre = [&](int32_t index) { return voxel_centre(geometry, level, axis, index); };
+      return static_cast<int32_t>(std::ranges::lower_bound(indices, place, {}, centre) - indices.begin());
+    };
+    const int32_t low = box ? first_from(box->min[axis]) : 0;
+    reduction.add_low(low);
+    reduction.add_high(box ? std::max(low, first_from(box->max[axis])) : all.high[axis]);
+  }
+}
+
+void require_centres(const wire::Reduction& reduction, int tier, int axis) {
+  const LevelBox box = box_of(reduction, tier);
+  if (box.voxels.size(axis) > 0) return;
+  const Geometry geometry = geometry_of(reduction, tier);
+  const int32_t last = geometry.voxels_of(geometry.grid(), box.level).high[axis] - 1;
+  throw bad_request(fmt::format("box: it holds no voxel's centre. Along {}, those run from {} to {} in steps of {}",
+                                "xyz"[axis], voxel_centre(geometry, box.level, axis, 0),
+                                voxel_centre(geometry, box.level, axis, last),
+                                geometry.spacing[axis] * (1 << box.level)));
+}
+
+// For a projection along an axis.
+void place_columns(wire::Reduction& reduction, std::optional<int> tier) {
+  wire::Columns& columns = *reduction.mutable_columns();
+  columns.set_tier(tier.value_or(finest_tier(reduction)));
+  while (!tier && columns.tier() > 0 && picture_of(reduction).count() > kUsualMostPixels)
+    columns.set_tier(columns.tier() - 1);
+  const IndexBox picture = picture_of(reduction);
+  for (int axis = 0; axis < 3; ++axis) {
+    if (axis == columns.along()) continue;
+    require_centres(reduction, columns.tier(), axis);
+    frame_columns(reduction, axis, picture.low[axis], picture.high[axis]);
+  }
 }
 
 }  // namespace
@@ -89,9 +131,10 @@ std::vector<uint32_t> timesteps_of(const JsonField& field) {
 
 ReductionRequest::ReductionRequest(const Json& json) {
   const JsonField request(json);
-  request.allow_only({"kind",   "dataset", "dataset_id", "timestep",      "timesteps", "level",     "weight",  "bins",
-                      "box",    "sphere",  "where",      "allow_missing", "progress",  "axis",      "of",      "up",
-                      "centre", "width",   "pixels",     "depth",         "binary",    "input_ids", "left_out"});
+  request.allow_only({"kind",     "dataset", "dataset_id", "timestep",  "timesteps", "level",
+                      "weight",   "bins",    "box",        "sphere",    "where",     "allow_missing",
+                      "progress", "axis",    "of",         "up",        "centre",    "width",
+                      "pixels",   "depth",   "binary",     "input_ids", "left_out",  "tier"});
   kind = static_cast<Kind>(request["kind"].one_of({"statistics", "profile", "histogram", "projection", "slice"}));
   reduction.set_kind(kind == Kind::histogram ? wire::Reduction::COUNTS : wire::Reduction::MOMENTS);
   field_named(request["dataset"]);
@@ -104,7 +147,7 @@ ReductionRequest::ReductionRequest(const Json& json) {
   }
   if (const auto level = request.find("level")) reduction.set_level(static_cast<int>(level->integer(0, kCoarsest)));
   if (const auto weight = request.find("weight")) reduction.set_weight(field_named(*weight));
-  if (const auto stated = request.find("box")) box = bounds_of(*stated);
+  if (const auto stated = request.find("box")) box = box_in(*stated);
   if (const auto sphere = request.find("sphere")) *reduction.mutable_sphere() = sphere_of(*sphere);
   if (const auto where = request.find("where")) read_where(*where);
   allows_missing = flag(request, "allow_missing");
@@ -176,12 +219,14 @@ void ReductionRequest::read_columns(const JsonField& request) {
   if (of && kind != Kind::projection) of->refuse("is for a projection");
   if (kind != Kind::projection && kind != Kind::slice) {
     if (axis) axis->refuse("is for a projection or a slice");
+    if (request.find("tier")) request["tier"].refuse("is for a projection or a slice: sums use each leaf's own voxels");
     for (const char* key : PlaneRequest::kKeys) {
       if (request.find(key)) request[key].refuse("is for a projection or a slice");
     }
     return;
   }
   wire::Columns& columns = *reduction.mutable_columns();
+  if (const auto stated = request.find("tier")) tier = static_cast<int>(stated->integer(0, kMaxTier));
   if (kind == Kind::slice || PlaneRequest::is_in(request)) {
     plane.emplace(request, kind == Kind::slice);
   } else {
@@ -241,31 +286,22 @@ ReductionRequest::Bins ReductionRequest::read_bins(const JsonField& entry) {
   return read;
 }
 
-wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry, std::string_view periodic) {
+wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry, int finest,
+                       std::string_view periodic) {
   wire::Reduction reduction = request.reduction;
   if (reduction.has_sphere()) set_wraps(*reduction.mutable_sphere(), periodic);
   *reduction.mutable_geometry() = to_wire(geometry);
-  const auto level = static_cast<Level>(reduction.level());
-  const IndexBox all = geometry.voxels_of(geometry.grid(), level);
-  for (int axis = 0; axis < 3; ++axis) {
-    const auto indices = std::views::iota(0, all.high[axis]);
-    const auto first_from = [&](double place) {
-      const auto centre = [&](int32_t index) { return voxel_centre(geometry, level, axis, index); };
-      return static_cast<int32_t>(std::ranges::lower_bound(indices, place, {}, centre) - indices.begin());
-    };
-    reduction.add_low(request.box ? first_from(request.box->min[axis]) : 0);
-    reduction.add_high(request.box ? first_from(request.box->max[axis]) : all.high[axis]);
-    if (reduction.low(axis) < reduction.high(axis)) continue;
-    throw bad_request(fmt::format("box: it holds no voxel's centre. Along {}, those run from {} to {} in steps of {}",
-                                  "xyz"[axis], voxel_centre(geometry, level, axis, 0),
-                                  voxel_centre(geometry, level, axis, all.high[axis] - 1),
-                                  geometry.spacing[axis] * (1 << level)));
+  while (finest_tier(reduction) < std::max(finest, request.tier.value_or(0))) add_tier(reduction, request.box);
+  for (int axis = 0; axis < 3; ++axis) require_centres(reduction, finest_tier(reduction), axis);
+  if (request.plane) {
+    request.plane->place_in(reduction, request.tier);
+  } else if (reduction.has_columns()) {
+    place_columns(reduction, request.tier);
   }
-  if (request.plane) request.plane->place_in(reduction);
   if (const int64_t columns = picture_of(reduction).count(); reduction.has_columns() && columns > kMaxColumns) {
-    throw Fault(
-        FaultKind::too_large, "too_large",
-        fmt::format("a projection may have {} columns, not {}: give a box, or a coarser level", kMaxColumns, columns));
+    throw Fault(FaultKind::too_large, "too_large",
+                fmt::format("a projection may have {} columns, not {}: give a box, or a coarser level{}", kMaxColumns,
+                            columns, request.tier ? " or tier" : ""));
   }
   return reduction;
 }

@@ -37,6 +37,7 @@ struct ReductionRequest {
   std::vector<uint32_t> timesteps;                    // If none, all that are ready, or the first.
   bool is_series = false, allows_missing = false, wants_progress = false, wants_binary = false;
   std::optional<Box> box;
+  std::optional<int> tier;  // Of a picture's pixels.
   std::optional<PlaneRequest> plane;
   std::vector<Bins> bins;
   wire::Reduction reduction;  // Without what depends on the geometry, and without axes.
@@ -54,7 +55,9 @@ struct ReductionRequest {
 std::vector<uint32_t> timesteps_of(const JsonField& field);
 
 // Fills in the geometry, the box and how a sphere wraps. Throws a bad_input Fault if no voxel is in the box.
-wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry, std::string_view periodic);
+// `finest` is the finest tier of any leaf that is to be read.
+wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry, int finest,
+                       std::string_view periodic);
 
 // Sets the edges. `values` is the lowest and the highest that count, for an axis by value without a range.
 wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction& reduction, std::string_view periodic,

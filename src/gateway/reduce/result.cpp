@@ -43,11 +43,12 @@ Json to_json(const ReductionRequest& request, const wire::BinAxis& axis) {
   return json;
 }
 
-Json place_of(const Geometry& geometry, Level level, const Extreme& extreme) {
+Json place_of(const wire::Reduction& reduction, const Extreme& extreme) {
   if (!std::isfinite(extreme.value)) return nullptr;
-  const Index3 voxel = geometry.voxels_of(geometry.grid(), level).at(extreme.voxel);
+  const Geometry geometry = geometry_of(reduction, extreme.tier);
+  const auto level = static_cast<Level>(reduction.level());
   Json place = Json::array();
-  for (int axis = 0; axis < 3; ++axis) place.push_back(voxel_centre(geometry, level, axis, voxel[axis]));
+  for (int axis = 0; axis < 3; ++axis) place.push_back(voxel_centre(geometry, level, axis, extreme.voxel[axis]));
   return place;
 }
 
@@ -61,10 +62,12 @@ Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, 
   std::vector<BinSums> bins(totals.size());
   for (size_t bin = 0; bin < bins.size(); ++bin) bins[bin] = totals.at(bin);
 
-  Json json = {{"level", level}, {"voxel_volume", volume}};
+  const bool is_refined = finest_tier(reduction) > 0;
+  Json json = {{"level", level}, {"voxel_volume", is_refined ? Json() : Json(volume)}};
   const auto add = [&](const char* key, auto get) { json[key] = by_bin(reduction, bins, get); };
   for (const wire::BinAxis& axis : reduction.axes()) json["bins"].push_back(to_json(request, axis));
   add("count", [](const BinSums& bin) { return bin.count; });
+  if (is_refined) add("volume", [&](const BinSums& bin) { return bin.volume * volume; });
   if (reduction.has_weight()) add("weight", [&](const BinSums& bin) { return bin.weights / magnified.weights; });
   if (request.kind == ReductionRequest::Kind::histogram) return json;
   add("min", [&](const BinSums& bin) { return bin.low / magnified.values; });
@@ -73,8 +76,8 @@ Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, 
   add("std", [&](const BinSums& bin) { return deviation_of(bin) / magnified.values; });
   add("integral", [&](const BinSums& bin) { return bin.values / magnified.values / magnified.weights * volume; });
   if (request.kind == ReductionRequest::Kind::profile) return json;
-  json["min_at"] = place_of(geometry, level, totals.lowest);
-  json["max_at"] = place_of(geometry, level, totals.highest);
+  json["min_at"] = place_of(reduction, totals.lowest);
+  json["max_at"] = place_of(reduction, totals.highest);
   return json;
 }
 

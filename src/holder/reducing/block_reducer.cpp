@@ -33,9 +33,22 @@ void leave_out_around(const IndexBox& part, const IndexBox& tile, float* values)
 
 }  // namespace
 
-ReductionPlan::ReductionPlan(const wire::Reduction& reduction)
-    : geometry((validate(reduction), from_wire(reduction.geometry()))),
-      box(box_of(reduction)),
+TierPlan::TierPlan(const wire::Reduction& reduction, int tier)
+    : geometry(geometry_of(reduction, tier)), box(box_of(reduction, tier)), voxel_volume(voxel_share(geometry, tier)) {
+  if (reduction.has_columns()) columns.emplace(reduction, tier);
+  if (reduction.has_sphere()) axes.emplace_back(PlaceBins(geometry, box.level, reduction.sphere()));
+  for (const wire::BinAxis& axis : reduction.axes()) {
+    if (axis.by() == wire::BinAxis::VALUE) {
+      axes.emplace_back(ValueBins(axis));
+    } else {
+      axes.emplace_back(PlaceBins(geometry, box.level, axis));
+    }
+  }
+}
+
+ReductionPlan::ReductionPlan(const wire::Reduction& reduction, BlockTree leaves)
+    : tree((validate(reduction), std::move(leaves))),
+      level(static_cast<Level>(reduction.level())),
       formulas(reduction.formulas().begin(), reduction.formulas().end()),
       inputs(input_count(reduction)),
       bins(bin_count(reduction)),
@@ -47,17 +60,15 @@ ReductionPlan::ReductionPlan(const wire::Reduction& reduction)
     with_tiny_threshold.push_back(has_tiny_threshold(reduction, field));
     is_plain &= bare_input(formulas[field]) == field;
   }
-  if (reduction.has_columns()) columns.emplace(reduction);
   if (reduction.has_weight()) weight = reduction.weight();
-  if (reduction.has_sphere()) axes.emplace_back(PlaceBins(geometry, box.level, reduction.sphere()));
-  for (const wire::BinAxis& axis : reduction.axes()) {
-    if (axis.by() == wire::BinAxis::VALUE) {
-      axes.emplace_back(ValueBins(axis));
-    } else {
-      axes.emplace_back(PlaceBins(geometry, box.level, axis));
-    }
-  }
+  require_wire(tree.geometry() == from_wire(reduction.geometry()) && tree.finest_tier() <= finest_tier(reduction),
+               "tree");
+  for (int tier = 0; tier <= tree.finest_tier(); ++tier) tiers.emplace_back(reduction, tier);
   if (reduction.kind() == wire::Reduction::EXTREMES) found = {reduction.found().low(), reduction.found().high()};
+}
+
+IndexBox ReductionPlan::voxels_of(BlockId leaf) const {
+  return overlap(tree.voxels_of(tree.leaf(leaf), level), tier_of(leaf).box.voxels);
 }
 
 struct BlockReducer::Scratch {
@@ -74,8 +85,7 @@ BlockReducer::BlockReducer(const ReductionPlan& plan)
       counts_((plan.bins + 1) * cells_per_bin_),
       weights_(plan.weight ? counts_.size() : 0),
       moments_(plan.with_moments ? counts_.size() : 0),
-      used_cells_(counts_.size()),
-      patch_(plan.columns) {
+      used_cells_(counts_.size()) {
   if (!plan.found) return;
   lowest_.value = plan.found->low;
   highest_.value = -plan.found->high;
@@ -83,9 +93,9 @@ BlockReducer::BlockReducer(const ReductionPlan& plan)
 
 BlockReducer::~BlockReducer() = default;
 
-std::optional<BlockReducer::Slots> BlockReducer::slots_of(const IndexBox& part, std::span<const TileSet> inputs,
-                                                          size_t tile) const {
-  if (part.count() == 0 || (patch_ && !patch_->sees(part))) return std::nullopt;
+std::optional<BlockReducer::Slots> BlockReducer::slots_of(const TierPlan& tier, const IndexBox& part,
+                                                          std::span<const TileSet> inputs, size_t tile) const {
+  if (part.count() == 0 || (tier.columns && !tier.columns->sees(part))) return std::nullopt;
   std::array<TileRange, kMaxReducedFields> ranges{};
   for (size_t field = 0; field < plan_.ranges.size(); ++field) {
     const std::optional<int> input = bare_input(plan_.formulas[field]);
@@ -96,32 +106,34 @@ std::optional<BlockReducer::Slots> BlockReducer::slots_of(const IndexBox& part, 
   }
   if (plan_.found && ranges[0].low >= lowest_.value && -ranges[0].high >= highest_.value) return std::nullopt;
   Slots slots;
-  for (size_t n = 0; n < plan_.axes.size(); ++n) {
-    const auto* by_value = std::get_if<ValueBins>(&plan_.axes[n]);
+  for (size_t n = 0; n < tier.axes.size(); ++n) {
+    const auto* by_value = std::get_if<ValueBins>(&tier.axes[n]);
     slots[n] =
-        by_value ? by_value->slots_of(ranges[by_value->field]) : std::get<PlaceBins>(plan_.axes[n]).slots_of(part);
-    if (slots[n].misses(bins_of(plan_.axes[n]))) return std::nullopt;
+        by_value ? by_value->slots_of(ranges[by_value->field]) : std::get<PlaceBins>(tier.axes[n]).slots_of(part);
+    if (slots[n].misses(bins_of(tier.axes[n]))) return std::nullopt;
   }
   return slots;
 }
 
 std::vector<bool> BlockReducer::choose(BlockId block, std::span<const TileSet> inputs) const {
   const TileGrid& grid = inputs[0].index().grid();
-  const IndexBox own = plan_.box.part_in(plan_.geometry, block).voxels;
+  const IndexBox own = plan_.voxels_of(block);
   std::vector<bool> chosen(grid.size());
   for (size_t tile = 0; tile < grid.size(); ++tile)
-    chosen[tile] = slots_of(overlap(grid.voxels_of(grid.tiles().at(tile)), own), inputs, tile).has_value();
+    chosen[tile] =
+        slots_of(plan_.tier_of(block), overlap(grid.voxels_of(grid.tiles().at(tile)), own), inputs, tile).has_value();
   return chosen;
 }
 
 void BlockReducer::reduce(BlockId block, std::span<const TileSet> inputs, const std::vector<bool>& chosen,
                           const std::function<void()>& pace, bool is_first, bool is_last) {
   const TileGrid& grid = inputs[0].index().grid();
-  const IndexBox own = plan_.box.part_in(plan_.geometry, block).voxels;
+  const IndexBox own = plan_.voxels_of(block);
+  if (std::exchange(tier_, &plan_.tier_of(block)) != &plan_.tier_of(block)) patch_ = tier_->columns;
   if (patch_ && is_first) patch_->begin(own);
   for (size_t tile = 0, steps = 0; tile < grid.size(); ++tile) {
     const IndexBox voxels = grid.voxels_of(grid.tiles().at(tile)), part = overlap(voxels, own);
-    const std::optional<Slots> slots = chosen[tile] ? slots_of(part, inputs, tile) : std::nullopt;
+    const std::optional<Slots> slots = chosen[tile] ? slots_of(*tier_, part, inputs, tile) : std::nullopt;
     if (!slots) continue;
     for (size_t input = 0; input < inputs.size(); ++input) {
       inputs[input].decode_exactly(tile, (plan_.is_plain ? scratch_->fields[input] : scratch_->inputs[input]).data());
@@ -145,7 +157,7 @@ void BlockReducer::derive_fields(const IndexBox& tile) {
     if (const std::optional<int> input = bare_input(plan_.formulas[field])) {
       std::copy_n(inputs[*input], tile.count(), values);
     } else {
-      evaluate(plan_.formulas[field], plan_.geometry, {plan_.box.level, tile}, inputs, values,
+      evaluate(plan_.formulas[field], tier_->geometry, {plan_.level, tile}, inputs, values,
                scratch_->unrounded[field].data());
     }
   }
@@ -165,19 +177,19 @@ void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const
 
   // The bins that the tile may meet are `rows` runs of `length`, which lie `stride` apart.
   int first = 0, rows = 1, length = 1, stride = 1;
-  const auto axes_slots = std::span(slots).first(plan_.axes.size());
+  const auto axes_slots = std::span(slots).first(tier_->axes.size());
   const bool is_mixed = std::ranges::any_of(axes_slots, [](SlotRange range) { return range.first != range.last; });
   if (is_mixed) std::fill_n(voxel_bins.data(), count, 0);
-  for (size_t n = 0; n < plan_.axes.size(); ++n) {
-    const int bins = bins_of(plan_.axes[n]), low = std::max(slots[n].first, 1), high = std::min(slots[n].last, bins);
+  for (size_t n = 0; n < tier_->axes.size(); ++n) {
+    const int bins = bins_of(tier_->axes[n]), low = std::max(slots[n].first, 1), high = std::min(slots[n].last, bins);
     first = first * bins + low - 1;
     rows = std::exchange(length, high - low + 1);
     stride = bins;
     if (!is_mixed) continue;
-    if (const auto* by_value = std::get_if<ValueBins>(&plan_.axes[n])) {
+    if (const auto* by_value = std::get_if<ValueBins>(&tier_->axes[n])) {
       find_slots(*by_value, slots[n], fields[by_value->field].data(), count, voxel_slots.data());
     } else {
-      find_slots(std::get<PlaceBins>(plan_.axes[n]), slots[n], tile, voxel_slots.data());
+      find_slots(std::get<PlaceBins>(tier_->axes[n]), slots[n], tile, voxel_slots.data());
       std::fill(&voxel_slots[voxels], &voxel_slots[count], 0);
     }
     refine_bins(voxel_slots.data(), bins, count, voxel_bins.data(), values);
@@ -255,11 +267,11 @@ void BlockReducer::scatter(const TileSummands& tile) {
 }
 
 void BlockReducer::note_extremes(const IndexBox& tile, const BinSums& sums) {
-  const IndexBox level = plan_.geometry.voxels_of(plan_.geometry.grid(), plan_.box.level);
+  const int tier = tier_->box.tier;
   const TileArray<float>& values = scratch_->fields[0];
   const auto note = [&](Extreme& extreme, float value, float ranked) {
-    if (std::pair(ranked, level.offset(tile.low)) > std::pair(extreme.value, extreme.voxel)) return;
-    extreme.lower_to({ranked + 0.0F, level.offset(tile.at(std::ranges::find(values, value) - values.begin()))});
+    if (extreme.is_below({ranked, tile.low, tier})) return;
+    extreme.lower_to({ranked + 0.0F, tile.at(std::ranges::find(values, value) - values.begin()), tier});
   };
   note(lowest_, sums.low, sums.low);
   note(highest_, sums.high, -sums.high);
@@ -280,6 +292,8 @@ void BlockReducer::move_into(Totals& totals) {
       sums.low = std::min(sums.low, moments.low);
       sums.high = std::max(sums.high, moments.high);
     }
+    sums.volume = static_cast<double>(sums.count);
+    for (double* sum : {&sums.volume, &sums.weights, &sums.values, &sums.squares}) *sum *= tier_->voxel_volume;
     if (bin < plan_.bins) totals.add(bin, sums);
   }
   totals.lowest.lower_to(lowest_);

@@ -14,24 +14,38 @@
 
 namespace dlvr {
 
-// A wire::Reduction, made ready for many blocks. Threads may share it.
-struct ReductionPlan {
-  // Throws a Fault if the message is malformed.
-  explicit ReductionPlan(const wire::Reduction& reduction);
+// What depends on a leaf's tier.
+struct TierPlan {
+  TierPlan(const wire::Reduction& reduction, int tier);
 
   Geometry geometry;
   LevelBox box;
+  double voxel_volume;                                   // In voxels of tier 0.
+  std::vector<std::variant<PlaceBins, ValueBins>> axes;  // A sphere is the first.
+  std::optional<ColumnPatch> columns;                    // Each reducer takes a copy.
+};
+
+// A wire::Reduction, made ready for many blocks. Threads may share it.
+struct ReductionPlan {
+  // Throws a Fault if the message is malformed.
+  ReductionPlan(const wire::Reduction& reduction, BlockTree leaves);
+
+  // Those of the leaf's own voxels that count.
+  IndexBox voxels_of(BlockId leaf) const;
+  const TierPlan& tier_of(BlockId leaf) const { return tiers[tree.leaf(leaf).tier]; }
+
+  BlockTree tree;
+  Level level;
+  std::vector<TierPlan> tiers;
   std::vector<TileRange> ranges;          // By field.
   std::vector<wire::Formula> formulas;    // Likewise.
   std::vector<bool> with_tiny_threshold;  // Likewise.
   size_t inputs;
   bool is_plain = true;  // Each field is the input of its number.
   std::optional<size_t> weight;
-  std::vector<std::variant<PlaceBins, ValueBins>> axes;  // A sphere is the first.
   size_t bins;
   bool with_moments, with_places;
-  std::optional<TileRange> found;      // If only the extremes matter.
-  std::optional<ColumnPatch> columns;  // Each reducer takes a copy.
+  std::optional<TileRange> found;  // If only the extremes matter.
 };
 
 // For one thread.
@@ -78,7 +92,8 @@ class BlockReducer {
   };
   using Slots = std::array<SlotRange, kMaxBinAxes + 1>;
 
-  std::optional<Slots> slots_of(const IndexBox& part, std::span<const TileSet> inputs, size_t tile) const;
+  std::optional<Slots> slots_of(const TierPlan& tier, const IndexBox& part, std::span<const TileSet> inputs,
+                                size_t tile) const;
   void derive_fields(const IndexBox& tile);
   void reduce_tile(const IndexBox& tile, const IndexBox& part, const Slots& slots);
   void note_magnitudes(const IndexBox& tile, const IndexBox& part, int count);
@@ -88,6 +103,7 @@ class BlockReducer {
   void note_extremes(const IndexBox& tile, const BinSums& sums);
 
   const ReductionPlan& plan_;
+  const TierPlan* tier_ = nullptr;  // Of the latest block.
   const std::unique_ptr<Scratch> scratch_;
   // Neighbours mostly share a bin. They take turns among its cells, so that one addition need not wait for the last.
   const size_t cells_per_bin_;

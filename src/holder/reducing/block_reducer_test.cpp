@@ -42,7 +42,7 @@ const std::vector<TileSet>& tiles_of(BlockId block, int fields) {
 }
 
 Totals reduced(const wire::Reduction& reduction, std::span<const BlockId> blocks) {
-  const ReductionPlan plan(reduction);
+  const ReductionPlan plan(reduction, BlockTree(kGeometry));
   BlockReducer reducer(plan);
   Totals totals(reduction);
   for (const BlockId block : blocks) {
@@ -87,7 +87,7 @@ std::optional<size_t> plain_bin(const wire::Reduction& reduction, const Index3& 
 void expect_plain_result(const wire::Reduction& reduction, const Totals& totals) {
   std::vector<BinSums> sums(totals.size()), sizes(totals.size());
   Extreme highest;
-  const IndexBox box = box_of(reduction).voxels;
+  const IndexBox box = box_of(reduction, 0).voxels;
   for (int64_t n = 0; n < box.count(); ++n) {
     const std::optional<size_t> bin = plain_bin(reduction, box.at(n));
     if (!bin) continue;
@@ -96,7 +96,7 @@ void expect_plain_result(const wire::Reduction& reduction, const Totals& totals)
     for (auto [to, w, v] : {std::tuple(&sums[*bin], weight, value), {&sizes[*bin], std::abs(weight), std::abs(value)}})
       *to = {to->count + 1,           to->weights + w,      to->values + w * v,
              to->squares + w * v * v, std::min(to->low, v), std::max(to->high, v)};
-    highest.lower_to({-value, kAll.offset(box.at(n))});
+    highest.lower_to({-value, box.at(n)});
   }
   if (reduction.kind() == wire::Reduction::EXTREMES) {
     ASSERT_EQ(std::pair(totals.lowest.value, -totals.highest.value), std::pair(sums[0].low, sums[0].high));
@@ -178,7 +178,8 @@ TEST(BlockReducer, SpheresAndShellsReachAcrossPeriodicFaces) {
       reduction.mutable_sphere()->set_edges(1, 1 + seed % 15);
     }
     std::ranges::for_each(*reduction.mutable_axes(), wrap);
-    ASSERT_NO_FATAL_FAILURE(expect_plain_result(reduction, reduced(reduction, blocks_to_reduce(reduction))));
+    ASSERT_NO_FATAL_FAILURE(
+        expect_plain_result(reduction, reduced(reduction, blocks_to_reduce(reduction, BlockTree(kGeometry)))));
   }
 }
 
@@ -186,7 +187,7 @@ TEST(BlockReducer, AgreesWithAPlainLoopAndHasTheSameBitsOnEveryProcessor) {
   for (int seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(seed);
     const wire::Reduction reduction = Dice(seed).reduction();
-    std::vector<BlockId> blocks = blocks_to_reduce(reduction);
+    std::vector<BlockId> blocks = blocks_to_reduce(reduction, BlockTree(kGeometry));
     const Totals totals = reduced(reduction, blocks);
     ASSERT_NO_FATAL_FAILURE(expect_plain_result(reduction, totals));
     if (reduction.kind() == wire::Reduction::EXTREMES) continue;
@@ -202,7 +203,7 @@ TEST(BlockReducer, AgreesWithAPlainLoopAndHasTheSameBitsOnEveryProcessor) {
 }
 
 std::vector<double> projected(const wire::Reduction& reduction, std::span<const BlockId> blocks) {
-  const ReductionPlan plan(reduction);
+  const ReductionPlan plan(reduction, BlockTree(kGeometry));
   BlockReducer reducer(plan);
   ColumnTotals totals(reduction);
   for (const BlockId block : blocks) {
@@ -217,7 +218,7 @@ std::vector<double> projected(const wire::Reduction& reduction, std::span<const 
 
 void expect_plain_projection(const wire::Reduction& reduction, std::span<const double> found) {
   const int along = reduction.columns().along();
-  const IndexBox box = box_of(reduction).voxels, face = face_of(box, along);
+  const IndexBox box = box_of(reduction, 0).voxels, face = face_of(box, along);
   for (int64_t n = 0; n < face.count(); ++n) {
     double sum = 0, weights = 0, size = 0, low = NAN, high = NAN;
     Index3 voxel = face.at(n);
@@ -241,7 +242,7 @@ void expect_plain_projection(const wire::Reduction& reduction, std::span<const d
 }
 
 void expect_same_bits_everywhere(const wire::Reduction& reduction, std::span<const double> values) {
-  std::vector<BlockId> blocks = blocks_to_reduce(reduction);
+  std::vector<BlockId> blocks = blocks_to_reduce(reduction, BlockTree(kGeometry));
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     std::ranges::reverse(blocks);
@@ -260,7 +261,7 @@ TEST(BlockReducer, ProjectsAsAPlainLoopDoesToTheSameBitsOnEveryProcessor) {
     reduction.mutable_columns()->set_along(seed % 3);
     reduction.mutable_columns()->set_of(static_cast<wire::Columns::Of>(seed % 4));
     if (takes_extremes(reduction.columns())) reduction.clear_weight();
-    const std::vector<double> values = projected(reduction, blocks_to_reduce(reduction));
+    const std::vector<double> values = projected(reduction, blocks_to_reduce(reduction, BlockTree(kGeometry)));
     ASSERT_NO_FATAL_FAILURE(expect_plain_projection(reduction, values));
     ASSERT_NO_FATAL_FAILURE(expect_same_bits_everywhere(reduction, values));
   }
@@ -301,7 +302,7 @@ TEST(BlockReducer, FollowsRaysToTheSameBitsOnEveryProcessor) {
     *reduction.mutable_columns()->mutable_plane() = plane_for(seed);
     reduction.mutable_columns()->set_of(static_cast<wire::Columns::Of>(seed % 4));
     if (takes_extremes(reduction.columns())) reduction.clear_weight();
-    const std::vector<double> values = projected(reduction, blocks_to_reduce(reduction));
+    const std::vector<double> values = projected(reduction, blocks_to_reduce(reduction, BlockTree(kGeometry)));
     filled += std::ranges::count_if(values, [](double value) { return std::isnormal(value); });
     ASSERT_NO_FATAL_FAILURE(expect_same_bits_everywhere(reduction, values));
   }
@@ -355,7 +356,7 @@ TEST(BlockReducer, ChoosesOnlyTilesThatCanCount) {
   }
   reduction.add_ranges()->set_low(0.3F);
   reduction.mutable_ranges(0)->set_high(FLT_MAX);
-  const ReductionPlan plan(reduction);
+  const ReductionPlan plan(reduction, BlockTree(kGeometry));
   EXPECT_EQ(BlockReducer(plan).choose(0, tiles_of(0, 1)),
             (std::vector{false, true, false, true, false, false, false, false}));
 }

@@ -98,13 +98,22 @@ HWY_EXPORT(copy_part);
 
 }  // namespace
 
-ColumnPatch::ColumnPatch(const wire::Reduction& reduction)
+ColumnPatch::ColumnPatch(const wire::Reduction& reduction, int tier)
     : of_(reduction.columns().of()),
       along_(reduction.columns().along()),
       blank_(takes_extremes(reduction.columns()) ? -HUGE_VAL : 0),
       picture_(picture_of(reduction)) {
   require_wire(picture_.count() <= int64_t{kPartSide} * kPartSide, "projection");
-  if (reduction.columns().has_plane()) rays_.emplace(reduction);
+  if (reduction.columns().has_plane()) {
+    rays_.emplace(reduction, tier);
+    return;
+  }
+  finer_by_ = tier - reduction.columns().tier();
+  const Vec3 own = geometry_of(reduction, tier).spacing,
+             pixel = geometry_of(reduction, reduction.columns().tier()).spacing;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (axis == along_ || finer_by_ > 0) share_ *= own[axis] / pixel[axis];
+  }
 }
 
 void ColumnPatch::begin(const IndexBox& voxels) {
@@ -117,7 +126,7 @@ void ColumnPatch::begin(const IndexBox& voxels) {
 
 void ColumnPatch::add(const IndexBox& tile, const IndexBox& part, const float* values, const float* weights) {
   if (!rays_ || rays_->along == Vec3{}) return add_now(tile, part, values, weights);
-  if (part.low[2] != filled_.low[2]) end();
+  if (part.low[2] != filled_.low[2]) add_layer();
   if (filled_.count() == 0) {
     filled_ = part;
     layer_.low[2] = part.low[2], layer_.high[2] = part.high[2];
@@ -131,6 +140,30 @@ void ColumnPatch::add(const IndexBox& tile, const IndexBox& part, const float* v
 }
 
 void ColumnPatch::end() {
+  add_layer();
+  if (finer_by_ != 0) move_to_picture_tier();
+}
+
+// A pixel takes in all the finer columns within it, or the coarser one that holds it.
+void ColumnPatch::move_to_picture_tier() {
+  const IndexBox met = rescaled(face_, -finer_by_), pixels = finer_by_ > 0 ? met : overlap(met, picture_);
+  const IndexBox& finer = finer_by_ > 0 ? face_ : pixels;
+  const int shift = std::abs(finer_by_);
+  for (std::vector<double>* numbers : {&totals_, &weights_}) {
+    if (numbers->empty()) continue;
+    std::vector<double> moved(pixels.count(), blank_);
+    for (int64_t n = 0; n < finer.count(); ++n) {
+      const Index3 fine = finer.at(n), coarse{fine[0] >> shift, fine[1] >> shift, fine[2] >> shift};
+      const double number = (*numbers)[finer_by_ > 0 ? n : face_.offset(coarse)];
+      double& pixel = moved[finer_by_ > 0 ? pixels.offset(coarse) : n];
+      pixel = blank_ == 0 ? pixel + number * share_ : std::max(pixel, number);
+    }
+    *numbers = std::move(moved);
+  }
+  face_ = pixels;
+}
+
+void ColumnPatch::add_layer() {
   if (filled_.count() == 0) return;
   add_now(layer_, std::exchange(filled_, {}), layer_values_.data(),
           layer_weights_.empty() ? nullptr : layer_weights_.data());

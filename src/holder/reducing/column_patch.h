@@ -21,7 +21,8 @@ class ColumnPatch {
     double sign;  // A minimum is the maximum of the negated values.
   };
 
-  explicit ColumnPatch(const wire::Reduction& reduction);
+  // For leaves of this tier.
+  ColumnPatch(const wire::Reduction& reduction, int tier);
 
   // Whether some pixel may see these voxels.
   bool sees(const IndexBox& voxels) const { return !rays_ || rays_->pixels_meeting(voxels).count() > 0; }
@@ -36,11 +37,15 @@ class ColumnPatch {
   void append_to(std::string& packed) const;
 
  private:
+  void add_layer();
+  void move_to_picture_tier();
   void add_now(const IndexBox& tile, const IndexBox& part, const float* values, const float* weights);
 
   wire::Columns::Of of_;
   int along_;
-  double blank_;  // The total of no voxels.
+  int finer_by_ = 0;  // Tiers, than the columns of the picture.
+  double share_ = 1;  // Of one of the picture's voxels, that one of the leaf's fills in each pixel that it meets.
+  double blank_;      // The total of no voxels.
   std::optional<Sightlines> rays_;
   IndexBox picture_, face_;
   std::vector<double> totals_, weights_;

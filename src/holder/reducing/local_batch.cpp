@@ -4,6 +4,7 @@
 
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
+#include "common/protocol/tree_wire.h"
 
 namespace dlvr {
 namespace {
@@ -15,8 +16,12 @@ constexpr size_t kMostBinsOnLoop = 4096;
 constexpr size_t kFullResultBytes = 4 << 20, kOverfullResultBytes = 32 << 20;
 
 size_t level_bytes(const ReductionPlan& plan) {
-  const size_t edge = (plan.geometry.block >> plan.box.level) + 2 * kBorder;
+  const size_t edge = (plan.tree.geometry().block >> plan.level) + 2 * kBorder;
   return sizeof(float) * edge * edge * edge;
+}
+
+IndexBox stored_box(const ReductionPlan& plan, BlockId leaf) {
+  return plan.tree.voxels_of(plan.tree.leaf(leaf), plan.level, kBorder);
 }
 
 // A slab is in memory twice while it is read.
@@ -35,7 +40,7 @@ TileSelection whole_tiles(const TileIndex& index, const std::vector<bool>& chose
 LocalBatch::LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buffers, const Pace& pace,
                        size_t room_bytes)
     : order_(std::move(order)),
-      plan_(order_.reduction()),
+      plan_(order_.reduction(), tree_from_wire(order_.tree())),
       store_(store),
       buffers_(buffers),
       pace_(pace),
@@ -55,7 +60,7 @@ LocalBatch::LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buff
     }
     keys_.push_back(from_wire(field.blocks()));
   }
-  for (const BlockKey& key : keys_[0]) require_wire(key.block < plan_.geometry.block_count(), "block");
+  for (const BlockKey& key : keys_[0]) require_wire(key.block < plan_.tree.leaf_count(), "block");
 }
 
 bool LocalBatch::is_small() const { return plan_.bins <= kMostBinsOnLoop; }
@@ -73,8 +78,7 @@ std::optional<std::vector<const wire::Source*>> LocalBatch::sources_of(size_t fi
 }
 
 void LocalBatch::require_geometry(BlockId block, const TileSet& tiles) const {
-  const IndexBox box = stored_box(plan_.geometry, IndexBox::of(plan_.geometry.block_at(block)), plan_.box.level);
-  require_wire(tiles.index().grid().voxels() == box, "geometry");
+  require_wire(tiles.index().grid().voxels() == stored_box(plan_, block), "geometry");
 }
 
 bool LocalBatch::needs_peers(size_t piece) const {
@@ -103,8 +107,8 @@ std::vector<LocalBatch::Errand> LocalBatch::errands(size_t piece) const {
 wire::ReadBlocks LocalBatch::request_for(const Errand& errand) const {
   wire::ReadBlocks request;
   for (const BlockKey& key : errand.keys) add_key(*request.mutable_blocks(), key);
-  request.set_finest(plan_.box.level);
-  request.set_coarsest(plan_.box.level);
+  request.set_finest(plan_.level);
+  request.set_coarsest(plan_.level);
   request.set_grant(order_.fields(static_cast<int>(errand.field)).grant());
   return request;
 }
@@ -112,16 +116,15 @@ wire::ReadBlocks LocalBatch::request_for(const Errand& errand) const {
 LocalBatch::Fetched LocalBatch::check_copies(const Errand& errand, const Parcel<wire::BlockCopies>& copies) const {
   if (copies.message.copies().empty()) throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
   const auto& [field, keys, sources] = errand;
-  const Level level = plan_.box.level;
+  const Level level = plan_.level;
   Fetched fetched;
   auto bytes = copies.attachment.bytes();
   for (const wire::BlockCopy& copy : copies.message.copies()) {
     const auto key = std::ranges::find(keys, copy.block(), &BlockKey::block);
     require_wire(key != keys.end(), "block");
-    const IndexBox block = IndexBox::of(plan_.geometry.block_at(key->block));
-    const CodedCopy coded(plan_.geometry, block, copy, level, level, bytes);
+    const CodedCopy coded(plan_.tree, plan_.tree.leaf(key->block), copy, level, level, bytes);
     require_wire(fingerprint_of(coded.checksums()) == key->fingerprint, "fingerprint");
-    const IndexBox box = stored_box(plan_.geometry, block, level);
+    const IndexBox box = stored_box(plan_, key->block);
     fetched.try_emplace({field, key->block}, TileSet::viewing(box, coded.checksums()[level], coded.levels()[level]),
                         copies.attachment);
   }
@@ -164,7 +167,7 @@ void LocalBatch::reduce(size_t piece, const Fetched& fetched) {
 void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer& reducer,
                               ScanBuffers::ByField& buffers) {
   const BlockId block = keys_[0][index].block;
-  const Level level = plan_.box.level;
+  const Level level = plan_.level;
   const Pace go_on = [this] { pace(); };
   std::vector<TileSet> fields;
   for (size_t field = 0; field < keys_.size(); ++field) {
@@ -182,7 +185,7 @@ void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer
 
 void LocalBatch::take_result(BlockId block, BlockReducer& reducer) {
   const std::scoped_lock lock(mutex_);
-  if (plan_.columns) {
+  if (order_.reduction().has_columns()) {
     if (columns_.size() >= kOverfullResultBytes) return;
     reducer.append_to(columns_);
     is_full_ = columns_.size() >= kFullResultBytes;
@@ -204,7 +207,7 @@ void LocalBatch::note_lacking(BlockId block, const Fault& fault) {
 }
 
 std::vector<TileSet> LocalBatch::read_slab(SlabScan& scan, const std::vector<bool>& chosen, const FetchTiles& fetch) {
-  const Level level = plan_.box.level;
+  const Level level = plan_.level;
   const ChooseTiles choose = [chosen](const TileIndex& of) {
     return chosen.empty() ? of.nothing() : whole_tiles(of, chosen);
   };
@@ -215,10 +218,10 @@ std::vector<TileSet> LocalBatch::read_slab(SlabScan& scan, const std::vector<boo
     if (const auto sources = sources_of(field, key)) {
       wire::ReadTiles request;
       *request.mutable_of() = to_wire(key.of);
-      *request.mutable_geometry() = to_wire(plan_.geometry);
+      *request.mutable_geometry() = to_wire(plan_.tree.geometry());
       request.set_grant(order_.fields(static_cast<int>(field)).grant());
       std::optional<CheckedTiles>& index = scan.peers_indices[field];
-      Need need{brick_of(key, level), BlockTree(plan_.geometry).leaf(key.block), choose};
+      Need need{brick_of(key, level), plan_.tree.leaf(key.block), choose};
       if (index) need.hold(*index);
       if (!need.is_met()) need = fetch(*sources, std::move(request), need);
       if (chosen.empty()) index = need.held;

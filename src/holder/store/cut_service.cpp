@@ -2,33 +2,33 @@
 
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
-#include "common/volume/level_box.h"
+#include "common/protocol/tree_wire.h"
+#include "common/volume/leaf_cut.h"
 
 namespace dlvr {
 namespace {
 
-LevelBox box_of(const wire::CutBox& request, const Geometry& geometry) {
+LevelBox box_of(const wire::CutBox& request, const BlockTree& tree) {
   require_wire(request.low_size() == 3 && request.high_size() == 3, "box");
   require_wire(request.level() >= 0 && request.level() <= kCoarsest, "level");
-  LevelBox box{.level = static_cast<Level>(request.level())};
+  require_wire(has_tier(tree.geometry(), request.tier()), "tier");
+  LevelBox box{.level = static_cast<Level>(request.level()), .tier = request.tier()};
   std::ranges::copy(request.low(), box.voxels.low.begin());
   std::ranges::copy(request.high(), box.voxels.high.begin());
-  require_wire(box.lies_in(geometry), "box");
+  require_wire(box.lies_in(tree.geometry(box.tier)), "box");
   return box;
 }
 
 Parcel<wire::BoxCut> cut_box(Store& store, const wire::CutBox& request, const Pace& pace) {
-  const Geometry geometry = from_wire(request.geometry());
-  const LevelBox box = box_of(request, geometry);
+  const BlockTree tree = tree_from_wire(request.geometry());
+  const LevelBox box = box_of(request, tree);
   std::vector<float> values;
   values.reserve(bytes_to_cut(request) / sizeof(float));
   for (const BlockKey& key : from_wire(request.blocks())) {
-    const IndexBox part = box.part_in(geometry, key.block).voxels;
-    const size_t start = values.size();
-    const Voxels stored = store.read(key, box.level, part);
-    require_wire(stored.box.contains(part), "geometry");
-    values.resize(start + part.count());
-    copy_overlap(stored.box, stored.values, part, std::span(values).subspan(start));
+    const LeafCut cut(tree, key.block, box);
+    const Voxels stored = store.read(key, cut.level(), cut.source());
+    require_wire(stored.box.contains(cut.source()), "geometry");
+    cut.append(stored, values);
     pace();
   }
   return {{}, Attachment::of(std::move(values))};
@@ -37,12 +37,12 @@ Parcel<wire::BoxCut> cut_box(Store& store, const wire::CutBox& request, const Pa
 }  // namespace
 
 size_t bytes_to_cut(const wire::CutBox& request) {
-  const Geometry geometry = from_wire(request.geometry());
-  const LevelBox box = box_of(request, geometry);
+  const BlockTree tree = tree_from_wire(request.geometry());
+  const LevelBox box = box_of(request, tree);
   size_t bytes = 0;
   for (const BlockId block : request.blocks().blocks()) {
-    require_wire(block < geometry.block_count(), "block");
-    bytes += box.part_in(geometry, block).bytes();
+    require_wire(block < tree.leaf_count(), "block");
+    bytes += LeafCut(tree, block, box).bytes();
   }
   require_wire(bytes <= kMaxBoxBytes, "box");
   return bytes;

@@ -26,6 +26,7 @@ struct NumberOptions {
   std::string dataset;
   std::optional<uint32_t> timestep;
   int level = 0;
+  std::optional<int> tier;
   bool json = false;
   std::vector<double> at, min, max;
   std::array<std::optional<double>, 3> planes;
@@ -42,26 +43,35 @@ void print_value(const NumberOptions& options) {
   fmt::print("{}\n", answer.at("value").is_null() ? NAN : answer["value"].get<float>());
 }
 
-LevelBox chosen_box(const NumberOptions& options, const Geometry& geometry) {
-  Box box = geometry.bounds_of(geometry.grid());
+LevelBox chosen_box(const NumberOptions& options, const BlockTree& tree) {
+  Box box = tree.geometry().bounds_of(tree.geometry().grid());
   for (int axis = 0; axis < 3; ++axis) {
     if (!options.min.empty()) box.min[axis] = options.min[axis];
     if (!options.max.empty()) box.max[axis] = options.max[axis];
     if (const auto plane = options.planes[axis]) box.min[axis] = box.max[axis] = *plane;
   }
-  return LevelBox::meeting(geometry, static_cast<Level>(options.level), box, "the box");
+  const LevelBox finest = LevelBox::meeting(tree.geometry(tree.finest_tier()), 0, box, "the box");
+  int tier = 0;
+  tree.for_each_leaf_in(tree.finest_tier(), finest.blocks(tree.geometry()),
+                        [&](BlockId, const TreeBox& leaf) { tier = std::max<int>(tier, leaf.tier); });
+  tier = options.tier.value_or(tier);
+  if (!has_tier(tree.geometry(), tier))
+    throw Fault(FaultKind::bad_input, "bad_request", "--tier: it would have a side of over 2^30 voxels");
+  LevelBox chosen = LevelBox::meeting(tree.geometry(tier), static_cast<Level>(options.level), box, "the box");
+  chosen.tier = tier;
+  return chosen;
 }
 
 void save_box(const NumberOptions& options) {
   const Access access = options.cluster.access();
   Client client(access);
   const RemoteTimestep from(client, options.dataset, options.timestep);
-  const LevelBox box = chosen_box(options, from.geometry);
+  const LevelBox box = chosen_box(options, from.tree(client));
   if (std::cmp_greater(box.bytes() >> 20, machine_memory_mb() / 2)) {
     throw Fault(FaultKind::bad_input, "too_large",
                 fmt::format("the box has {} MiB, which is over half of this machine's memory: give --min and --max, or "
-                            "a coarser --level",
-                            box.bytes() >> 20));
+                            "a coarser --level{}",
+                            box.bytes() >> 20, box.tier > 0 ? fmt::format(", or a --tier below {}", box.tier) : ""));
   }
   std::vector<int32_t> shape;
   for (int axis = 2; axis >= 0; --axis) {
@@ -73,11 +83,11 @@ void save_box(const NumberOptions& options) {
   read_box(access, from, box, {reinterpret_cast<float*>(file.data() + start), box.bytes() / sizeof(float)});
   write_output(options.output, file);
 
-  const Box bounds = box.bounds(from.geometry);
+  const Box bounds = box.bounds(BlockTree(from.geometry).geometry(box.tier));
   const Json report = {{"file", options.output.string()}, {"shape", shape},
                        {"timestep", from.timestep},       {"level", options.level},
                        {"min", to_json(bounds.min)},      {"max", to_json(bounds.max)},
-                       {"first_voxel", box.voxels.low}};
+                       {"first_voxel", box.voxels.low},   {"tier", box.tier}};
   fmt::print(is_standard_output(options.output) ? stderr : stdout, "{}\n",
              options.json ? dump(report)
                           : fmt::format("{}: an array of shape ({}), x last, from {} to {}", options.output.string(),
@@ -104,6 +114,8 @@ const Command kRead(Topic::data, [](CLI::App& program) {
     command.add_option(fmt::format("--at-{}", "xyz"[axis]), options->planes[axis],
                        "Only the voxels that hold this coordinate; the array lacks that axis");
   }
+  command.add_option("--tier", options->tier, "Of a refined dataset (the finest that the box meets)")
+      ->check(CLI::Range(0, kMaxTier));
   command.add_option("-o,--output", options->output, "Where to save it (voxels.npy); - for the standard output");
   command.footer(R"(Examples:
   dlvr read --dir demo --dataset nova --level 2 -o coarse.npy

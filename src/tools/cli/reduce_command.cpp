@@ -109,7 +109,7 @@ Row row_of(const Json& result, const std::vector<size_t>& bin) {
     row.emplace_back(name + "_from", axis.at("edges")[bin[n]]);
     row.emplace_back(name + "_to", axis.at("edges")[bin[n] + 1]);
   }
-  for (const char* key : {"count", "weight", "min", "max", "mean", "std", "integral"}) {
+  for (const char* key : {"count", "volume", "weight", "min", "max", "mean", "std", "integral"}) {
     if (!result.contains(key)) continue;
     const Json* number = &result[key];
     for (const size_t index : bin) number = &number->at(index);
@@ -194,6 +194,8 @@ struct ProjectOptions : ReduceOptions {
         ->delimiter(',')
         ->expected(1, 2)
         ->type_name("N[,M]");
+    command.add_option("--tier", tier,
+                       "Of a refined dataset, for the pixels (the finest that gives at most 1024 x 1024)");
     command.add_option("-o,--output", output,
                        fmt::format("Where to save it ({}); - for the standard output", output.string()));
   }
@@ -208,12 +210,14 @@ struct ProjectOptions : ReduceOptions {
             {"centre", or_null(centre)},
             {"width", one_or_two(width)},
             {"pixels", one_or_two(pixels)},
+            {"tier", or_null(tier)},
             {"depth", or_null(depth)}};
   }
 
   std::optional<std::string> axis, up, of;
   std::vector<double> centre, width, pixels;
   std::optional<double> depth;
+  std::optional<int> tier;
   std::filesystem::path output = "projection.npy";
 };
 

@@ -53,14 +53,19 @@ std::string RemoteTimestep::path(const std::string& call) const {
                      timestep, call, description.at("id").get<std::string>());
 }
 
+BlockTree RemoteTimestep::tree(Client& client) const {
+  if (!description.value("refined", false)) return BlockTree(geometry);
+  return BlockTree::parse(geometry, client.call_json("GET", path("leaves")).at("split").get<std::string>());
+}
+
 void read_box(const Access& access, const RemoteTimestep& from, const LevelBox& box, std::span<float> values) {
   std::vector<LevelBox> parts;
-  add_parts(from.geometry, box, parts);
+  add_parts(BlockTree(from.geometry).geometry(box.tier), box, parts);
   const Access all = Client(access).learn_gateways();
   for_each_in_parallel(parts.size(), kCallsAtOnce, [&](size_t n) {
     const IndexBox& part = parts[n].voxels;
-    const std::string path = fmt::format("{}&level={}&min={}&max={}", from.path("voxels"), int{box.level},
-                                         fmt::join(part.low, ","), fmt::join(part.high, ","));
+    const std::string path = fmt::format("{}&level={}&tier={}&min={}&max={}", from.path("voxels"), int{box.level},
+                                         box.tier, fmt::join(part.low, ","), fmt::join(part.high, ","));
     const std::string bytes = body_or_throw(Client(all).call({"GET", path}, kReadTimeout));
     if (bytes.size() != parts[n].bytes()) throw Fault(FaultKind::unavailable, "bad_answer", "a box has the wrong size");
     copy_overlap(part, {reinterpret_cast<const float*>(bytes.data()), bytes.size() / sizeof(float)}, box.voxels,

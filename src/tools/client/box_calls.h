@@ -3,6 +3,7 @@
 #include <span>
 #include <string>
 
+#include "common/volume/block_tree.h"
 #include "common/volume/level_box.h"
 #include "tools/client/client.h"
 
@@ -18,6 +19,9 @@ struct RemoteTimestep {
 
   // Of a call on this timestep, with a query that more may be added to.
   std::string path(const std::string& call) const;
+
+  // A uniform dataset's has no splits.
+  BlockTree tree(Client& client) const;
 
   Json description;
   Geometry geometry;
