@@ -161,12 +161,12 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
   if (is_closed(directory, *dataset)) co_await await_listing(deadline);
   if (is_closed(directory, *dataset) && (directory.is_lost || !is_repeat))
     throw still_recovering("datasets from before that take no uploads", remark());
-  if (!verdict().knows_leavers) {
-    co_await await_listing(deadline);
-    if (!verdict().knows_leavers) {
-      throw still_recovering("the holders that are up may have been drained", remark());
-    }
-  }
+  co_await require_known_leavers(deadline);
+}
+
+Async<> Recovery::require_known_leavers(std::optional<Time> deadline) {
+  if (!verdict().knows_leavers) co_await await_listing(deadline.value_or(Clock::now() + kWritePatience));
+  if (!verdict().knows_leavers) throw still_recovering("the holders that are up may have been drained", remark());
 }
 
 Async<> Recovery::require_known_names() {
