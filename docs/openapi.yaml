@@ -278,6 +278,7 @@ paths:
         - $ref: "#/components/parameters/timestep"
         - $ref: "#/components/parameters/dataset_id"
         - $ref: "#/components/parameters/level"
+        - {name: tier, in: query, description: Of a refined dataset., schema: {type: integer, minimum: 0, default: 0}}
         - {name: min, in: query, explode: false, schema: {$ref: "#/components/schemas/Triple"}}
         - {name: max, in: query, explode: false, schema: {$ref: "#/components/schemas/Triple"}}
       responses:
@@ -304,6 +305,7 @@ paths:
                 properties:
                   value: {type: [number, "null"]}
                   level: {type: integer}
+                  tier: {type: integer, description: Of the leaf that holds the point. It is left out if it is 0.}
                   voxel: {$ref: "#/components/schemas/Triple"}
                   centre: {$ref: "#/components/schemas/Triple"}
         default: {$ref: "#/components/responses/Refusal"}
@@ -683,6 +685,7 @@ components:
         width: {oneOf: [{type: number}, {type: array, items: {type: number}, minItems: 2, maxItems: 2}]}
         pixels: {oneOf: [{type: integer}, {type: array, items: {type: integer}, minItems: 2, maxItems: 2}]}
         depth: {type: number}
+        tier: {type: integer, minimum: 0, description: 'For a picture of a refined dataset, the tier whose voxels give the size of the pixels.'}
         of: {enum: [integral, mean, max, min], default: integral}
         dataset: {type: string}
         dataset_id: {type: string}
