@@ -7,6 +7,9 @@ target_link_libraries(score_bench PRIVATE score_truth CLI11::CLI11)
 add_executable(bits_bench bits_bench.cpp)
 target_link_libraries(bits_bench PRIVATE score_truth CLI11::CLI11)
 
+add_executable(trees_bench trees_bench.cpp)
+target_link_libraries(trees_bench PRIVATE dlvr_placement dlvr_plan dlvr_source CLI11::CLI11)
+
 if(BUILD_TESTING)
   add_executable(score_accuracy_test accuracy_test.cpp)
   set_target_properties(score_accuracy_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
