@@ -182,10 +182,19 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::
   return found;
 }
 
-bool Assigner::is_scattered(const Piece& piece) const {
-  if (timestep_.facts->tree.is_uniform()) return false;
-  const Replicas& first = replicas(ranked_view_.entries(piece).front());
-  return std::ranges::find_first_of(first, replicas(ranked_view_.entries(piece).back())) == first.end();
+// Such a tree has no regions, so nobody could draw a longer run.
+std::vector<Piece> Assigner::first_pieces() const {
+  const Piece& whole = ranked_view_.whole();
+  if (whole.size() == 0) return {};
+  if (timestep_.facts->tree.is_uniform()) return {whole};
+  std::vector<Piece> runs;
+  Replicas last{};
+  for (uint32_t end = 0; const RankedView::Entry& entry : ranked_view_.entries(whole)) {
+    const Replicas& own = replicas(entry);
+    if (runs.empty() || !std::ranges::is_permutation(own, last)) runs.push_back({end}), last = own;
+    runs.back().end = ++end;
+  }
+  return runs;
 }
 
 bool Assigner::is_fragile(const Piece& piece, Level level) const {

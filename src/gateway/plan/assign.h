@@ -86,11 +86,11 @@ class Assigner {
     return estimate.pixels * (*rates_)[estimate.cuts.grid][estimate.finest].bytes_per_pixel.factor();
   }
 
+  // What a cover begins with: the whole view, or in a tree with splits, the runs of leaves that have the same holders.
+  std::vector<Piece> first_pieces() const;
   // The holders that have not failed and have all of the piece at this level, in a copy that is not `lacking`.
   // A single block that has none gets those that are known to have a spare copy.
   std::vector<Drawer> candidates(const Piece& piece, Level finest, std::span<const Drawer> lacking = {}) const;
-  // Whether it is plain at once that no one holder has all of it, at any level.
-  bool is_scattered(const Piece& piece) const;
   // Whether two stalled holders could leave it with no picture at this level, though its parts would have others.
   bool is_fragile(const Piece& piece, Level level = kCoarsest) const;
   // Whether no block of it has such a holder at any level, so that splitting it would gain nothing.

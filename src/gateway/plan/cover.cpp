@@ -45,12 +45,7 @@ PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms) {
   assigner.prepare_for(cuts);
   const auto is_later = [](const PieceEstimate& a, const PieceEstimate& b) { return a.best_rank > b.best_rank; };
   std::priority_queue waiting(is_later, std::vector<PieceEstimate>());
-  // An estimate takes a pass over its piece, and a deep tree's leaves lie within many pieces.
-  const std::function<void(const Piece&)> add = [&](const Piece& piece) {
-    if (!assigner.is_scattered(piece)) return waiting.push(assigner.estimate(piece, cuts));
-    std::ranges::for_each(assigner.ranked_view().split(piece), std::ref(add));
-  };
-  if (const Piece& whole = assigner.ranked_view().whole(); whole.size() > 0) add(whole);
+  for (const Piece& piece : assigner.first_pieces()) waiting.push(assigner.estimate(piece, cuts));
   const double longest_s =
       std::max(kUrgentPieceSeconds,
                terms.priority == Priority::urgent ? 0 : kPieceShare * to_seconds(terms.target - terms.now)) +
@@ -75,7 +70,8 @@ PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms) {
     if (estimate.piece.size() > 1 && !(candidates.empty() && assigner.is_lost(estimate.piece)) &&
         (is_fragile || is_better_split(assignment, candidates, terms, longest_s)) &&
         (!assignment.risky || estimate.finest == 0 || late_splits_left-- > 0)) {
-      std::ranges::for_each(assigner.ranked_view().split(estimate.piece), std::ref(add));
+      for (const Piece& part : assigner.ranked_view().split(estimate.piece))
+        waiting.push(assigner.estimate(part, cuts));
       continue;
     }
     if (sharing.soonest <= terms.finish || cuts.is_coarsest()) {

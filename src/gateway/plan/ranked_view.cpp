@@ -15,8 +15,8 @@ constexpr uint64_t kMarks = 256;
 // A scene takes room for every place in its box, and the leaves of a deep tier may lie millions of places apart.
 constexpr double kMostPlacesPerBlock = 8;
 
-// About the edge of a subtree whose leaves have the same holders.
-constexpr int kVoxelsAcrossLeavesTogether = 128;
+// Placement gives about so many voxels, cubed, to the same holders.
+constexpr int kVoxelsAcrossLeavesTogether = 192;
 
 // A sketch's rays may add this share to its mean squared error, and this much besides.
 constexpr double kSketchLossShare = 0.15, kSketchLoss = 10;

@@ -15,7 +15,8 @@ namespace dlvr {
 // A block's place in the ranking.
 using Rank = uint32_t;
 
-// The visible blocks of one cube of the octree. Every ray meets any two disjoint pieces in the order of `begin`.
+// A run of the visible blocks. Every ray meets any two disjoint pieces in the order of `begin`. Unless the tree has
+// splits, it is all those of one cube of the octree.
 struct Piece {
   uint32_t begin = 0, end = 0;  // In depth order.
   IndexBox box;                 // Tight around its visible blocks. Empty if the tree has splits.

@@ -105,7 +105,8 @@ void TaskRenderer::draw(Slice& slice, const Pause& pause) {
   Job& job = *slice.job;
   if (job.cancelled || slice.failure) return;
   const SceneStack& caster = *workspace_of(job).caster;
-  const Allowances allowances(job.subject->geometry, job.subject->view, job.task.scenes, job.task.layers);
+  const auto scenes = job.task.ids.empty() ? std::span(job.task.scenes) : std::span<TreeRange>();
+  const Allowances allowances(job.subject->geometry, job.subject->view, scenes, job.task.layers);
   for (int index = job.task.first_stripe; index < job.task.end_stripe && !job.cancelled; ++index) {
     if (slice.stripes & stripe_bit(index)) draw_and_pack(caster, allowances, index, job, slice.packed, pause);
   }

@@ -10,25 +10,21 @@ namespace {
 
 // Rays that lie this far apart are measured, and shares run evenly between them. That softens a box's outline.
 constexpr int kMeasuredPitch = 32, kColumnsApart = kMeasuredPitch / kQuadSide;
-// So much is always shared evenly, for the boxes that those rays miss.
-constexpr double kLeastEvenPart = 0.1;
-// Up to so many layers for each block of tier 0, as with parts, no more is.
-constexpr double kLayersPerRoot = 3;
+// So much is shared evenly, for the boxes that those rays miss.
+constexpr double kEvenPart = 0.1;
 
 }  // namespace
 
 Allowances::Allowances(const NearZero& near, std::span<const TreeRange> scenes, uint32_t layers)
-    : rays_(near.geometry(), near.view()),
+    : is_even_(scenes.empty()),
+      rays_(near.geometry(), near.view()),
       box_(rays_.drawn()),
       levels_(packing_margin(near.view().fewer_rays.has_value())),
       pixels_across_(1.0 * near.view().width / near.view().rays().width),
       pixels_down_(1.0 * near.view().height / near.view().rays().height) {
   const Geometry& geometry = near.geometry();
   const IndexBox grid = geometry.grid();
-  const double roots = grid.size(0) + grid.size(1) + grid.size(2) - 2;
-  even_share_ = 1.0 / (layers > 0 ? layers : roots);
-  // In a deep tree most layers are a tiny part of the way.
-  even_part_ = 1 - (1 - kLeastEvenPart) * std::min(kLayersPerRoot * roots * even_share_, 1.0);
+  even_share_ = 1.0 / (layers > 0 ? layers : grid.size(0) + grid.size(1) + grid.size(2) - 2);
   for (int axis = 0; axis < 3; ++axis) {
     if (geometry.shape[axis] == 1) continue;  // It is never divided.
     double low = HUGE_VAL, high = 0;
@@ -43,10 +39,11 @@ Allowances::Allowances(const NearZero& near, std::span<const TreeRange> scenes, 
 }
 
 double Allowances::share_of_ray(int x, int y) const {
+  if (is_even_) return even_share_;
   const VoxelRay ray = rays_.through(x * pixels_across_, y * pixels_down_);
   const RaySpan whole = rays_.span_in(ray, rays_.drawn()), own = rays_.span_in(ray, box_);
   if (whole.to <= whole.from) return even_share_;
-  return even_part_ * even_share_ + (1 - even_part_) * (own.to - own.from) / (whole.to - whole.from);
+  return kEvenPart * even_share_ + (1 - kEvenPart) * (own.to - own.from) / (whole.to - whole.from);
 }
 
 StripeAllowance Allowances::of(const Stripe& stripe) const {

@@ -21,7 +21,8 @@ struct StripeAllowance {
 // so the shares of disjoint boxes that one ray meets sum to at most 1.
 class Allowances {
  public:
-  // For the box around `scenes`. `geometry` is tier 0's, and `layers` is as in Task.
+  // For the box around `scenes`. `layers` is as in Task. In a tree with splits, the boxes of partial images overlap,
+  // and most are a tiny part of the way. So all give no scenes there, and get even shares.
   Allowances(const Geometry& geometry, const View& view, std::span<const TreeRange> scenes, uint32_t layers)
       : Allowances(NearZero(geometry, view), scenes, layers) {}
   Allowances(const Geometry& geometry, const View& view, const IndexBox& blocks)
@@ -34,11 +35,11 @@ class Allowances {
 
   double share_of_ray(int x, int y) const;
 
+  bool is_even_;
   VoxelRays rays_;
   Box box_;
   double levels_, pixels_across_, pixels_down_;
   double even_share_;  // Among the most blocks that a ray can meet.
-  double even_part_;   // So much is shared evenly, and the rest by the rays' ways.
 };
 
 }  // namespace dlvr

@@ -22,7 +22,7 @@ void divide(const IndexBox& box, std::mt19937& random, std::vector<IndexBox>& pa
 }
 
 TEST(Allowances, OfTheBoxesThatARayMeetsSumToAtMostOne) {
-  const Geometry geometry{{120, 64, 90}, 16};
+  const Geometry geometry{{120, 64, 90}, 32};
   std::mt19937 random(1);
   const auto between = [&](double low, double high) { return std::uniform_real_distribution(low, high)(random); };
   double most = 0;
@@ -34,18 +34,22 @@ TEST(Allowances, OfTheBoxesThatARayMeetsSumToAtMostOne) {
     if (round % 5 == 0) view.fewer_rays = Size{64, 53};
     if (round % 7 == 0) view.clip = Box{{{20, 16, 5}}, {{100, 48, 70}}};
     std::vector<IndexBox> boxes;
-    divide(geometry.grid(), random, boxes);
+    // Every other pair of rounds has parts, which are blocks of half the edge.
+    const Geometry cut{geometry.shape, round % 4 < 2 ? geometry.block : geometry.block / 2};
+    const auto depth = static_cast<int16_t>(cut.block < geometry.block);
+    divide(cut.grid(), random, boxes);
     const VoxelRays rays(geometry, view);
     const Stripe stripe{round % 6, round % 4, std::vector<PixelQuad>(12 * kQuadsPerColumn)};
     std::vector<double> sums(stripe.quads.size() * kQuadPixels);
     for (const IndexBox& box : boxes) {
-      const StripeAllowance allowance = Allowances(geometry, view, box).of(stripe);
+      const StripeAllowance allowance =
+          Allowances(geometry, view, std::array{TreeRange{box, depth}}, depth ? 8 + 4 + 6 - 2 : 0).of(stripe);
       ASSERT_FLOAT_EQ(allowance.levels, packing_margin(round % 5 == 0));
       ASSERT_GT(std::ranges::min(allowance.shares), 0);
       for (int n = 0; n < std::ssize(sums); ++n) {
         const int x = n / kStripeRows, y = stripe.index * kStripeRows + n % kStripeRows;
         const auto [across, down] = place_of_ray({stripe.first_column * kQuadSide + x, y}, view.pixels(), view.rays());
-        const RaySpan span = rays.span_in(rays.through(across, down), geometry.bounds_of(box));
+        const RaySpan span = rays.span_in(rays.through(across, down), cut.bounds_of(box));
         if (span.to > span.from) sums[n] += allowance.shares[x / kQuadSide];
       }
     }
