@@ -1,4 +1,4 @@
-// What tiles, their code and their layers each save on some volumes, and how fast the code runs.
+// What tiles, their code and fewer bits each save on some volumes, and how fast the code runs.
 #include <CLI/CLI.hpp>
 #include <fmt/format.h>
 
@@ -17,6 +17,7 @@ namespace {
 
 struct Options {
   int side = 8192, block = 256, blocks = 40;
+  int bits = 4;
   uint64_t seed = 1;
   double disk_mb_per_s = 150, seek_ms = 8;
   std::vector<std::filesystem::path> files;
@@ -24,7 +25,7 @@ struct Options {
 
 // Over the sampled blocks in which a view needs anything.
 struct Reads {
-  double raw = 0, tiles = 0, coded = 0, layers = 0, raw_s = 0, layers_s = 0, decode_s = 0, bricks = 0;
+  double raw = 0, tiles = 0, coded = 0, rounded = 0, raw_s = 0, rounded_s = 0, decode_s = 0, bricks = 0;
 };
 
 double cpu_seconds(const std::function<void()>& work) {
@@ -50,11 +51,11 @@ void add_reads(const Options& options, const TileSet& set, const TileSelection& 
   reads.raw_s += seek_s + values.size_bytes() / rate;
   reads.tiles += index_bytes;
   reads.coded += index_bytes + bytes_of(index.pieces(index.nothing(), exact));
-  reads.layers += index_bytes + bytes_of(pieces);
-  reads.layers_s += seek_s + (index_bytes + bytes_of(pieces)) / rate;
+  reads.rounded += index_bytes + bytes_of(pieces);
+  reads.rounded_s += seek_s + (index_bytes + bytes_of(pieces)) / rate;
   for (size_t head = index_bytes; const TilePiece& piece : pieces)
-    reads.layers_s += std::min(seek_s, (piece.offset - std::exchange(head, piece.offset + piece.size)) / rate);
-  reads.decode_s += cpu_seconds([&] { set.decode(chosen, index.grid().voxels(), values); });
+    reads.rounded_s += std::min(seek_s, (piece.offset - std::exchange(head, piece.offset + piece.size)) / rate);
+  reads.decode_s += cpu_seconds([&] { set.decode(chosen, index.grid().voxels(), values, options.bits); });
 }
 
 void report_on(const Options& options, const std::string& name, const VolumeSource& source) {
@@ -91,7 +92,7 @@ void report_on(const Options& options, const std::string& name, const VolumeSour
                                               ? usual_transfers(geometry, Scale::log, low, high)
                                               : usual_transfers(geometry, Scale::linear, samples.front(), high);
   fmt::print(
-      "| transfer | level | tiles | and code | and layers | disk time | decoding, ms "
+      "| transfer | level | tiles | and code | and bits | disk time | decoding, ms "
       "|\n|---|---|---|---|---|---|---|\n");
   for (size_t style = 0; style < transfers.size(); ++style) {
     const TileChooser chooser(geometry, overview_of(geometry, transfers[style]));
@@ -101,12 +102,13 @@ void report_on(const Options& options, const std::string& name, const VolumeSour
       for (size_t n = 0; n < blocks.size(); ++n) {
         const TileSet& set = sets[n][level];
         values.resize(set.index().grid().voxels().count());
-        add_reads(options, set, chooser.choose(set.index(), level, IndexBox::of(geometry.block_at(blocks[n]))), values,
-                  reads);
+        add_reads(options, set,
+                  chooser.choose(set.index(), level, IndexBox::of(geometry.block_at(blocks[n])), {}, options.bits),
+                  values, reads);
       }
       fmt::print("| {} | {} | {:.1f} | {:.1f} | {:.1f} | {:.1f} | {:.2f} |\n",
                  std::array{"layers", "opaque", "fog", "shells"}.at(style), int{level}, reads.raw / reads.tiles,
-                 reads.raw / reads.coded, reads.raw / reads.layers, reads.raw_s / reads.layers_s,
+                 reads.raw / reads.coded, reads.raw / reads.rounded, reads.raw_s / reads.rounded_s,
                  1000 * reads.decode_s / reads.bricks);
     }
   }
@@ -122,6 +124,7 @@ int main(int argc, char** argv) {
   app.add_option("--side", options.side, "Of the synthetic volumes");
   app.add_option("--block", options.block);
   app.add_option("--blocks", options.blocks, "How many are sampled");
+  app.add_option("--bits", options.bits)->check(CLI::Range(dlvr::kFewestBits, dlvr::kEveryBit));
   app.add_option("--seed", options.seed);
   app.add_option("--disk-mb-per-s", options.disk_mb_per_s);
   app.add_option("--seek-ms", options.seek_ms);

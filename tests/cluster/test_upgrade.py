@@ -15,7 +15,7 @@ from test_seams import is_unchecked
 from uploads import Noise, copies_on, status_of
 
 RELEASES = Path(__file__).with_name("releases")
-WITH_RAW_PACKS = WITHOUT_DRAINS = "0.1.0", "0.2.0"
+WITHOUT_DRAINS = "0.1.0", "0.2.0"
 BEFORE_0_5_0 = "0.1.0", "0.2.0", "0.3.0", "0.4.0"
 
 
@@ -98,11 +98,10 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     for holder in cluster.holders:
         assert holder.metrics()["dlvr_damaged_copies"] == 0
         identity, released = ((folder / "identity").read_bytes() for folder in (holder.dir, tmp_path / holder.id))
-        assert identity[:16] == b"DLVS\3\0\0\0" + released[8:16], "the same store, in a version that 0.4.0 refuses"
+        assert identity[:16] == b"DLVS\4\0\0\0" + released[8:16], "the same store, in a version that 0.5.0 refuses"
 
-    if release in WITH_RAW_PACKS:
-        packs = [node.dir / path.name for node in cluster.holders for path in (tmp_path / node.id).glob("*.blocks")]
-        wait_for(lambda: not any(path.exists() for path in packs), "the packs to be converted")
+    packs = [node.dir / path.name for node in cluster.holders for path in (tmp_path / node.id).glob("*.blocks")]
+    wait_for(lambda: not any(path.exists() for path in packs), "the packs to be converted")
     cluster.down()
     cluster.up("--set", "schedule=level:0")
     expect_all_blocks(cluster, values)

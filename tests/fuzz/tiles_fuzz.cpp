@@ -5,14 +5,15 @@
 #include "common/base/check.h"
 #include "common/tiles/coded_level.h"
 #include "common/tiles/tile_set.h"
+#include "holder/store/dithered_level.h"
 
 namespace dlvr {
 namespace {
 
 // The fuzzer could not guess checksums, so they are mended.
-void decode_any(const IndexBox& box, std::span<const std::byte> input, uint8_t depth) {
+void decode_any(const IndexBox& box, std::span<const std::byte> input, int bits) {
   std::vector<TileEntry> entries(TileGrid(box).size());
-  constexpr size_t kEntryBytes = offsetof(TileEntry, checksums);
+  constexpr size_t kEntryBytes = sizeof(TileEntry);
   if (input.size() < kEntryBytes * entries.size()) return;
   for (TileEntry& entry : entries) {
     std::memcpy(static_cast<void*>(&entry), input.data(), kEntryBytes);
@@ -22,17 +23,19 @@ void decode_any(const IndexBox& box, std::span<const std::byte> input, uint8_t d
   const size_t index_bytes = TileIndex::bytes_for(box);
   std::vector<std::byte> body(input.begin(), input.end());
   body.resize(layout.coded_bytes() - index_bytes);
-  for (const TilePiece& piece : layout.pieces(layout.nothing(), layout.everything()))
-    entries[piece.tile].checksums[piece.section] =
-        piece_checksum(std::span(body).subspan(piece.offset - index_bytes, piece.size));
+  for (const TilePiece& piece : layout.pieces(layout.nothing(), layout.everything())) {
+    const auto section = std::span(body).subspan(piece.offset - index_bytes, piece.size - sizeof(PieceChecksum));
+    const PieceChecksum sum = piece_checksum(section, 0, piece.tile, piece.section);
+    std::memcpy(section.data() + section.size(), &sum, sizeof sum);
+  }
   std::string coded;
   TileIndex(box, 0, entries).append_to(coded);
   coded.append(reinterpret_cast<const char*>(body.data()), body.size());
   const TileSet set(box, 0, coded);
-  TileSelection selection = set.depths();
-  for (uint8_t& sections : selection) sections = std::min(sections, depth);
   std::vector<float> values(box.count());
-  set.decode(selection, box, values);
+  set.decode(set.depths(), box, values, bits);
+  std::vector<uint16_t> halves(box.count());
+  if (bits <= kMostHalfWordBits) set.decode(set.depths(), box, halves, bits);
 }
 
 void round_trip(const IndexBox& box, std::span<const std::byte> input) {
@@ -56,6 +59,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     dlvr::round_trip(box, input);
     return 0;
   }
-  dlvr::allowing_faults([&] { dlvr::decode_any(box, input, data[3] % 10); });
+  std::vector<float> values(box.count());
+  static_cast<void>(dlvr::decode_dithered_level(box, 0, input, values));
+  dlvr::allowing_faults([&] { dlvr::decode_any(box, input, dlvr::kFewestBits + data[3] % (dlvr::kEveryBit - 1)); });
   return 0;
 }

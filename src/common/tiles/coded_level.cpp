@@ -27,6 +27,7 @@ uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::s
   std::vector<TileEntry> entries(grid.size());
   std::vector<size_t> next_byte(grid.size());
   std::vector<float> around, own;
+  TileSections sections;
   std::string by_tile;
   reserve_huge(by_tile, ample_coded_bytes(values.size_bytes()));
   for (size_t tile = 0; tile < grid.size(); ++tile) {
@@ -36,14 +37,13 @@ uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::s
     copy_overlap(box, values, reach, around);
     copy_overlap(reach, around, part, own);
     TileEntry& entry = entries[tile];
-    size_t start = next_byte[tile] = by_tile.size();
+    next_byte[tile] = by_tile.size();
     entry.range = finite_range(around);
-    entry.form = encode_tile({part.size(0), part.size(1), part.size(2)}, own,
-                             TileIndex::dither_seed(part, raw_checksum), by_tile);
-    for (int section = 0; section < entry.sections(); ++section) {
-      const size_t size = section == 0 ? entry.form.top_bytes : layer_bytes(own.size());
-      entry.checksums[section] = piece_checksum(std::as_bytes(std::span(by_tile)).subspan(start, size));
-      start += size;
+    encode_tile({part.size(0), part.size(1), part.size(2)}, own, sections);
+    for (int n = 0; n < kSections; ++n) {
+      const PieceChecksum sum = piece_checksum(std::as_bytes(std::span(sections[n])), raw_checksum, tile, n);
+      by_tile.append(sections[n]).append(reinterpret_cast<const char*>(&sum), sizeof sum);
+      entry.bytes[n] = sections[n].size() + sizeof sum;
     }
   }
   if (on_read) on_read();

@@ -31,7 +31,9 @@ const std::vector<Field> kFields{
     [](const Index3& at, auto& random) { return std::array{NAN, 0.0F, 1 + noise(random) / 8}[std::min(at[0] % 7, 2)]; },
     [](const Index3& at, auto& random) {
       return std::array{INFINITY, -3.4028235e38F, noise(random)}[std::min(at[1] % 19, 2)];
-    }};
+    },
+    // So smooth that its tiles have a wide field.
+    [](const Index3& at, auto&) { return -1 / (9000.0F + at[0] + 2 * at[1] + 3 * at[2]); }};
 
 struct Coded {
   Coded(const Index3& size, const Field& field) : box{{3, 5, 7}, {3 + size[0], 5 + size[1], 7 + size[2]}} {
@@ -74,7 +76,8 @@ TEST(CodedLevel, ShrinksSmoothFieldsAndIntegersAndBarelyGrowsNoise) {
   const auto bits = [](int field) { return 8.0 * Coded({64, 64, 64}, kFields[field]).bytes.size() / (64 * 64 * 64); };
   EXPECT_LT(bits(0), 34);
   EXPECT_LT(bits(4), 19);
-  EXPECT_LT(bits(5), 16);
+  EXPECT_LT(bits(5), 19);
+  EXPECT_LT(bits(9), 11);
   EXPECT_LT(bits(6), 0.5);
 }
 
@@ -91,25 +94,80 @@ TEST(CodedLevel, FindsEveryFlippedBitAndAnyOtherLevel) {
   EXPECT_THROW(check_level(coded.box, coded.sum, {}), Fault);
 }
 
-TEST(TileSet, LayersThatAreLeftOutGiveBoundedUnbiasedErrorsAndKeepNoData) {
+// As a holder has it after reading no more than these bits need.
+TileSet read_for(const Coded& coded, int bits) {
+  const TileSet whole(coded.box, coded.sum, coded.bytes);
+  TileSet set(whole.shared_index());
+  const std::vector<TilePiece> pieces = set.lacking(set.index().all_for(bits));
+  std::string bytes;
+  whole.append(pieces, bytes);
+  set.add(pieces, bytes);
+  return set;
+}
+
+TEST(TileSet, EveryProcessorRoundsByTheRuleFromTheFirstSectionsAlone) {
   for (const Field& field : kFields) {
-    const Coded coded({34, 34, 34}, field);
-    const TileSet set(coded.box, coded.sum, coded.bytes);
-    for (int left_out = 1; left_out <= kMaxLayers; ++left_out) {
-      TileSelection selection = set.depths();
-      for (uint8_t& depth : selection) depth = std::max(depth - left_out, 1);
-      std::vector<float> back(coded.values.size());
-      set.decode(selection, coded.box, back);
-      double mean = 0;
-      for (size_t n = 0; n < back.size(); ++n) {
-        const double value = coded.values[n],
-                     bound = std::max(std::ldexp(std::abs(value), 2 * left_out - 24), 0x1.02p-126);
-        ASSERT_EQ(std::isfinite(back[n]), std::isfinite(value));
-        if (!std::isfinite(value)) continue;
-        ASSERT_LE(std::abs(back[n] - value), 1.004 * bound);
-        mean += (back[n] - value) / bound / back.size();
+    const Coded coded({35, 20, 7}, field);
+    for (int bits = kFewestBits; bits < kEveryBit; ++bits) {
+      const TileSet set = read_for(coded, bits);
+      std::vector<float> expected, floats(coded.values.size());
+      std::vector<uint16_t> expected_halves, halves(floats.size());
+      for (const float value : coded.values) {
+        expected.push_back(std::isfinite(value) ? with_bits(value, bits) : NAN);
+        expected_halves.push_back(std::bit_cast<uint32_t>(expected.back()) >> 16);
       }
-      EXPECT_LT(std::abs(mean), 0.01 + std::ldexp(1, -2 * left_out));
+      for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+        SCOPED_TRACE(testing::Message() << hwy::TargetName(target) << ", field " << &field - kFields.data() << ", "
+                                        << bits << " bits");
+        hwy::SetSupportedTargetsForTest(target);
+        set.decode(set.depths(), coded.box, floats, bits);
+        EXPECT_TRUE(same_bits(floats, expected));
+        if (bits > kMostHalfWordBits) continue;
+        set.decode(set.depths(), coded.box, halves, bits);
+        EXPECT_TRUE(halves == expected_halves);
+      }
+      hwy::SetSupportedTargetsForTest(0);
+    }
+  }
+}
+
+TEST(TileSet, TheFirstBitsAreOneShortRunBehindTheIndex) {
+  const Coded coded({64, 64, 64}, kFields[1]);
+  const TileIndex index(coded.box, coded.sum, coded.span());
+  const std::vector<TilePiece> pieces = index.pieces(index.nothing(), index.all_for(4));
+  EXPECT_EQ(pieces.back().offset + pieces.back().size, TileIndex::bytes_for(coded.box) + bytes_of(pieces));
+  EXPECT_LT(bytes_of(pieces), coded.bytes.size() / 3);
+}
+
+TEST(TileSet, BitsThatATileSharesTakeNextToNoBytes) {
+  const auto bits_a_voxel = [](const Field& field, int bits) {
+    const Coded coded({32, 32, 32}, field);
+    const TileIndex index(coded.box, coded.sum, coded.span());
+    return 8.0 * bytes_of(index.pieces(index.nothing(), index.all_for(bits))) / coded.values.size();
+  };
+  const Field narrow = [](const Index3&, auto& random) { return -1.5F - 0x1p-20F * (random() % 2048); };
+  EXPECT_LT(bits_a_voxel(narrow, 9), 0.05);
+  EXPECT_LT(bits_a_voxel(narrow, 12), 3.1);
+  const Field rounded = [](const Index3& at, auto& random) { return with_bits(kFields[1](at, random), 6); };
+  EXPECT_LT(bits_a_voxel(rounded, kEveryBit), bits_a_voxel(kFields[1], 6) + 0.1);
+}
+
+TEST(TileCode, RefusesASectionThatIsTooLongOrTooShort) {
+  const Coded coded({9, 5, 4}, kFields[2]);
+  TileSections sections;
+  encode_tile({9, 5, 4}, coded.values, sections);
+  const auto decodes = [](const TileSections& these) {
+    std::vector<std::span<const std::byte>> spans;
+    for (const std::string& one : these) spans.push_back(std::as_bytes(std::span(one)));
+    std::array<float, size_t{9} * 5 * 4> values{};
+    return decode_tile({9, 5, 4}, spans, kEveryBit, {values.data(), 9, int64_t{9} * 5});
+  };
+  EXPECT_TRUE(decodes(sections));
+  for (int n = 0; n < kSections; ++n) {
+    for (const size_t size : {size_t{0}, sections[n].size() - 1, sections[n].size() + 1, size_t{65535}}) {
+      TileSections wrong = sections;
+      wrong[n].resize(size, '\xFF');
+      EXPECT_FALSE(decodes(wrong)) << n << ", " << size;
     }
   }
 }

@@ -15,24 +15,22 @@ TileChooser::TileChooser(const NearZero& near)
     : geometry_(near.geometry()),
       drawn_(drawn_box(near.geometry(), near.view())),
       kind_(near.geometry(), near.view()),
-      rule_(near.view().transfer, length(drawn_.max - drawn_.min)),
+      tinted_(near.view().transfer),
       camera_(near.view().camera),
       axes_(near.view().camera),
       width_(near.view().rays().width * near.view().ray_aspect()),
       height_(near.view().rays().height) {}
 
-// Any value may show, wherever the first field has an opacity. That field has spent the margin for precision.
+// Any value may show, wherever the first field has an opacity.
 TileChooser TileChooser::for_colours(const Geometry& geometry, const View& view) {
   View everywhere = view;
   everywhere.transfer = {.points = {{.opacity = 1}}};
   everywhere.surfaces.reset();
-  TileChooser chooser(geometry, everywhere);
-  chooser.is_exact_ = true;
-  return chooser;
+  return {geometry, everywhere};
 }
 
 TileSelection TileChooser::choose(const TileIndex& index, Level level, const IndexBox& blocks,
-                                  const StripeRange& stripes) const {
+                                  const StripeRange& stripes, int bits) const {
   const TileGrid& grid = index.grid();
   const IndexBox tiles = grid.tiles_meeting(geometry_.voxels_of(blocks, level, 1));
   const Box drawn = overlap(drawn_, geometry_.bounds_of(blocks));
@@ -42,8 +40,8 @@ TileSelection TileChooser::choose(const TileIndex& index, Level level, const Ind
     for (at[1] = tiles.low[1]; at[1] < tiles.high[1]; ++at[1]) {
       for (at[0] = tiles.low[0]; at[0] < tiles.high[0]; ++at[0]) {
         const int64_t tile = grid.tiles().offset(at);
-        const TileEntry& entry = index.entries()[tile];
-        if (!rule_.tints(entry.range)) continue;
+        const TileRange range = with_bits(index.entries()[tile].range, bits);
+        if (!tinted_.meet(range)) continue;
         const IndexBox voxels = grid.voxels_of(at);
         Box sampled;
         for (int axis = 0; axis < 3; ++axis) {
@@ -51,27 +49,13 @@ TileSelection TileChooser::choose(const TileIndex& index, Level level, const Ind
           sampled.min[axis] = geometry_.origin[axis] + (voxels.low[axis] - reach) * edge;
           sampled.max[axis] = geometry_.origin[axis] + (voxels.high[axis] + reach) * edge;
         }
-        if (!kind_.shows(sampled, entry.range.low, entry.range.high)) continue;
+        if (!kind_.shows(sampled, range.low, range.high)) continue;
         if (!is_seen(overlap(sampled, drawn), stripes)) continue;
-        selection[tile] = sections_needed(entry);
+        selection[tile] = sections_for(bits);
       }
     }
   }
   return selection;
-}
-
-TileSelection TileChooser::usable(const TileIndex& index, TileSelection held) const {
-  for (size_t tile = 0; tile < held.size(); ++tile) {
-    const TileEntry& entry = index.entries()[tile];
-    if (held[tile] == 0 || held[tile] == entry.sections()) continue;
-    if (rule_.tints(with_largest_errors(entry.range)) && held[tile] < sections_needed(entry)) held[tile] = 0;
-  }
-  return held;
-}
-
-int TileChooser::sections_needed(const TileEntry& entry) const {
-  if (is_exact_) return entry.sections();
-  return std::max(entry.sections() - rule_.spare_bits(entry.range) / kLayerBits, 1);
 }
 
 bool TileChooser::is_seen(const Box& box, const StripeRange& stripes) const {

@@ -8,7 +8,6 @@
 #include "common/base/hash.h"
 #include "common/tiles/coded_level.h"
 #include "common/tiles/tile_set.h"
-#include "common/view/margin.h"
 #include "tools/source/synthetic.h"
 #include "tools/verify/ray_grid.h"
 #include "tools/verify/reference.h"
@@ -17,7 +16,6 @@ namespace dlvr {
 namespace {
 
 const Geometry kGeometry{{96, 64, 64}, 128};
-constexpr double kBound = kTileMargin;
 
 double noise(const Index3& at) {
   return (scramble(kGeometry.voxels_of(kGeometry.grid()).offset(at) + 1) >> 11) * 0x1p-53;
@@ -36,17 +34,20 @@ struct Outcome {
   double worst_error = 0, light = 0, share_read = 0;
 };
 
-Outcome compare(const VoxelSource& volume, const View& view, Level level = 0, const StripeRange& stripes = {}) {
+Outcome compare(const VoxelSource& volume, const View& view, Level level = 0, const StripeRange& stripes = {},
+                int bits = kEveryBit) {
   const Geometry& geometry = volume.geometry();
   Voxels voxels{level, geometry.voxels_of(geometry.grid(), level), {}};
   for (int64_t n = 0; n < voxels.box.count(); ++n) voxels.values.push_back(volume.voxel(level, voxels.box.at(n)));
   std::string coded;
   const uint64_t sum = encode_level(voxels.box, voxels.values, coded);
   const TileSet set(voxels.box, sum, coded);
-  const TileSelection chosen = TileChooser(geometry, view).choose(set.index(), level, geometry.grid(), stripes);
-  set.decode(chosen, voxels.box, voxels.values);
+  const TileSelection chosen = TileChooser(geometry, view).choose(set.index(), level, geometry.grid(), stripes, bits);
+  for (float& value : voxels.values) value = with_bits(value, bits);
+  const OneLevel all(geometry, voxels);
+  set.decode(chosen, voxels.box, voxels.values, bits);
   const OneLevel read(geometry, std::move(voxels));
-  const Reference exact(volume, view), approximate(read, view);
+  const Reference exact(all, view), approximate(read, view);
   const std::vector<Level> levels = uniform_levels(geometry, level);
   Outcome outcome{.share_read = 1.0 * bytes_of(set.index().pieces(set.index().nothing(), chosen)) / coded.size()};
   for (int y = stripes.first * kStripeRows; y < std::min(view.rays().height, stripes.end * kStripeRows); ++y) {
@@ -78,7 +79,7 @@ WholeVolume synthetic() {
   return {kGeometry, std::move(values)};
 }
 
-TEST(TileChooser, KeepsTheBoundOnEveryKindOfVolumeAndSavesBytes) {
+TEST(TileChooser, LeavesOutNothingThatShowsOnAnyKindOfVolumeAndFewerBitsSaveBytes) {
   const Transfer fog{Scale::log, 16, {{1e-3, {0, 0, 1}, 0.01}, {300, {1, 1, 0}, 2}}};
   const Transfer both_signs{Scale::linear, 16, {{-1, {0, 0, 1}, 4}, {0, {1, 1, 1}, 0}, {2, {1, 0, 0}, 4}}};
   const WholeVolume nova = synthetic<Nova>(), web = synthetic<Web>(), jet = synthetic<Jet>();
@@ -93,32 +94,25 @@ TEST(TileChooser, KeepsTheBoundOnEveryKindOfVolumeAndSavesBytes) {
   for (const auto& one : cases) {
     for (const Level level : {0, 1}) {
       SCOPED_TRACE(testing::Message() << "case " << &one - cases.data() << ", level " << int{level});
-      const Outcome outcome = compare(*one.first, oblique(one.second), level);
+      const Outcome outcome = compare(*one.first, oblique(one.second), level, {}, level ? kEveryBit : 4);
       EXPECT_GT(outcome.light, 0);
-      EXPECT_LT(outcome.worst_error, kBound);
-      EXPECT_LT(outcome.share_read, 0.95);
+      EXPECT_EQ(outcome.worst_error, 0);
+      EXPECT_LT(outcome.share_read, level ? 1 : 0.4);
     }
   }
 }
 
-// The worst data: whole rays lie on a corner of the transfer function, in tiles that are rough enough to have layers.
-TEST(TileChooser, KeepsTheBoundWhereRaysStayOnACorner) {
-  double worst = 0;
-  for (const float plateau : {1.0F, 0.7F, -1.999F}) {
-    const WholeVolume volume(kGeometry,
-                             [&](const Index3& at) { return at[1] % 4 == 2 ? plateau : plateau + noise(at) - 0.5; });
-    for (const double width : {1e-7, 1e-3, 0.1, 0.4}) {
-      for (double opacity = 0.03; opacity < 100; opacity *= 3) {
-        for (const Scale scale : {Scale::linear, Scale::log}) {
-          if (scale == Scale::log && plateau < 0) continue;
-          worst =
-              std::max(worst, compare(volume, along_x(shell(scale, plateau, plateau + width, opacity))).worst_error);
-        }
-      }
-    }
-  }
-  EXPECT_LT(worst, kBound);
-  EXPECT_GT(worst, kBound / 10) << "the rule reads far more than it needs, even here";
+// With 4 bits, 1 becomes 1.03125, and so does 1.06.
+TEST(TileChooser, GoesByTheRoundedRangeOfATile) {
+  const auto outcome_for = [](float value, double foot, int bits) {
+    const WholeVolume volume(kGeometry, [=](const Index3&) { return value; });
+    return compare(volume, along_x(shell(Scale::linear, foot, 2, 100)), 0, {}, bits);
+  };
+  EXPECT_EQ(outcome_for(1, 1.01, kEveryBit).share_read, 0);
+  EXPECT_GT(outcome_for(1, 1.01, 4).light, 0);
+  EXPECT_EQ(outcome_for(1, 1.01, 4).worst_error, 0);
+  EXPECT_GT(outcome_for(1.06F, 1.04, kEveryBit).light, 0);
+  EXPECT_EQ(outcome_for(1.06F, 1.04, 4).share_read, 0);
 }
 
 TEST(TileChooser, KeepsAThinLayerThatLiesBetweenTwoTiles) {
@@ -148,42 +142,21 @@ TEST(TileChooser, LeavesOutOnlyWhatTheLensTheClipBoxAndTheStripesCannotSee) {
       view.width += random() % 30, view.height += random() % 100;
     }
     const Outcome outcome = compare(volume, view, n % 4 / 2, {n % 2, 4 + n % 5 / 3, random()});
-    EXPECT_LT(outcome.worst_error, kBound) << "view " << n;
+    EXPECT_EQ(outcome.worst_error, 0) << "view " << n;
     share_read += outcome.share_read / kViews;
     light += outcome.light;
   }
   EXPECT_GT(light, 0);
-  EXPECT_LT(share_read, 0.3);
+  EXPECT_LT(share_read, 0.45);
 }
 
-// Data can be made to suit the dither, so that all of a ray's voxels are rounded the same way.
-TEST(PrecisionRule, KeepsTheBoundIfEveryVoxelIsOffByTheMost) {
-  for (const Scale scale : {Scale::linear, Scale::log}) {
-    for (double opacity = 0.01; opacity < 100; opacity *= 1.7) {
-      const View view = along_x({scale, 16, {{1, {1, 1, 1}, 0}, {2, {1, 1, 1}, opacity}}});
-      constexpr float kValue = 1.001F;
-      const int bits = PrecisionRule(view.transfer, kGeometry.shape[0]).spare_bits({kValue, kValue});
-      const auto red_of = [&](float value) {
-        const WholeVolume volume(kGeometry, [&](const Index3&) { return value; });
-        return Reference(volume, view).pixel(uniform_levels(kGeometry, 0), 8, 8)[0];
-      };
-      EXPECT_NEAR(red_of(kValue + std::ldexp(1.F, bits - 24)), red_of(kValue), kBound) << opacity;
-    }
-  }
-}
-
-TEST(PrecisionRule, ASlopeCountsThoughTheRatioOfItsEndsOverflows) {
-  const PrecisionRule rule({Scale::log, 1, {{1e-10, {}, 0}, {1e300, {}, 1e6}}}, 100);
-  EXPECT_LT(rule.spare_bits({1e-10F, 2e-10F}), kLayerBits);
-}
-
-TEST(PrecisionRule, AConstantTileAtAPointOfTheTransferFunctionTintsIfThatPointDoes) {
+TEST(TintedValues, AConstantTileAtAPointOfTheTransferFunctionTintsIfThatPointDoes) {
   const auto tints = [](std::vector<TransferPoint> points, float value) {
     Transfer transfer;
     transfer.scale = Scale::linear;
     transfer.unit_length = 1;
     transfer.points = std::move(points);
-    return PrecisionRule(transfer, 100).tints({value, value});
+    return TintedValues(transfer).meet({value, value});
   };
   EXPECT_TRUE(tints({{1, {}, 1}}, 1));
   const std::vector<TransferPoint> points{{0, {}, 1}, {1, {}, 0}, {2, {}, 3}, {3, {}, 3}};

@@ -1,44 +1,47 @@
-// The lossless code of one tile: a predicted top section, then raw layers of two bits. See docs/internals/tiles.md.
+// The lossless code of one tile, as sections that each hold some bits of every voxel. See docs/internals/tiles.md.
 #pragma once
 
 #include <span>
 #include <string>
 
 #include "common/volume/geometry.h"
+#include "common/volume/sections.h"
 
 namespace dlvr {
 
 constexpr int kTileSide = 16, kMaxTileSide = kTileSide + kTileSide / 2 - 1;
-constexpr int kLayerBits = 2, kMaxLayers = 8, kMaxSections = 1 + kMaxLayers;
 
-// Smaller tiles have no layers.
-constexpr int kLeastLayeredVoxels = 256;
+// With up to so many bits, the lower half of a rounded float is zero. So its upper half, a bfloat16, stands for it.
+constexpr int kMostHalfWordBits = 6;
 
-struct TileForm {
-  uint16_t top_bytes = 0;
-  uint8_t layers = 0;
-  uint8_t shift = 0;  // Low bits that are zero in every voxel, and are not stored.
-};
+using TileSections = std::array<std::string, kSections>;
 
-constexpr size_t layer_bytes(size_t voxels) { return (voxels * kLayerBits + 7) / 8; }
+// Overwrites the sections.
+void encode_tile(const Index3& size, std::span<const float> values, TileSections& sections);
 
-// Appends the top section, and then the layers, the highest first. `seed` picks the dither.
-TileForm encode_tile(const Index3& size, std::span<const float> values, uint64_t seed, std::string& out);
-
+// `Voxel` is float, or uint16_t for half-words.
+template <class Voxel>
 struct TileTarget {
-  float* first = nullptr;
+  Voxel* first = nullptr;
   int64_t row = 0, plane = 0;  // Strides.
 };
 
-// With `k` bits of layers left out, a voxel is off by at most 2^(k - 24) of itself, or by 2^-126 if that is more. The
-// errors are uniform and independent, and no data stays no data. False if the top section is malformed.
-[[nodiscard]] bool decode_tile(const Index3& size, const TileForm& form, uint64_t seed,
-                               std::span<const std::byte* const> sections, const TileTarget& target);
+// Gives each voxel as with_bits does, from the first sections_for(bits) sections. Unless it has every bit, no data
+// becomes the usual NaN. False if a section is malformed.
+[[nodiscard]] bool decode_tile(const Index3& size, std::span<const std::span<const std::byte>> sections, int bits,
+                               const TileTarget<float>& target);
+[[nodiscard]] bool decode_tile(const Index3& size, std::span<const std::span<const std::byte>> sections, int bits,
+                               const TileTarget<uint16_t>& target);
 
 // Of the finite values. `low` is above `high` if there are none.
 struct TileRange {
   float low, high;
 };
 TileRange finite_range(std::span<const float> values);
+
+// Of the same values, rounded.
+constexpr TileRange with_bits(const TileRange& range, int bits) {
+  return {with_bits(range.low, bits), with_bits(range.high, bits)};
+}
 
 }  // namespace dlvr

@@ -1,6 +1,7 @@
 #include "common/tiles/tile_index.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <numeric>
@@ -11,13 +12,22 @@
 namespace dlvr {
 namespace {
 
-static_assert(sizeof(TileEntry) == 48);
+static_assert(sizeof(TileEntry) == 20);
 
-// So that a level's offsets fit 32 bits, whatever its index says.
+// So that their numbers fit 16 bits.
 constexpr size_t kMostTiles = 1 << 15;
 
-// Views mostly need the rough tiles, and seldom their last layers. So smooth tiles lie behind all of those.
-bool is_smooth(const TileEntry& entry) { return entry.form.layers < 5; }
+// Tiles lie by their largest magnitude, falling, and those without data last. So a threshold selects one run.
+std::vector<uint16_t> order_of(std::span<const TileEntry> entries) {
+  std::vector<uint64_t> keys;
+  keys.reserve(entries.size());
+  for (const auto& [range, bytes] : entries) {
+    const float largest = range.low > range.high ? 0 : std::max(std::abs(range.low), std::abs(range.high));
+    keys.push_back(uint64_t{~std::bit_cast<uint32_t>(largest)} << 16 | keys.size());
+  }
+  std::ranges::sort(keys);
+  return {keys.begin(), keys.end()};
+}
 
 std::vector<TileEntry> checked_entries(const IndexBox& voxels, uint64_t raw_checksum,
                                        std::span<const std::byte> bytes) {
@@ -73,7 +83,10 @@ size_t bytes_of(std::span<const TilePiece> pieces) {
   return bytes;
 }
 
-uint32_t piece_checksum(std::span<const std::byte> bytes) { return checksum(bytes); }
+PieceChecksum piece_checksum(std::span<const std::byte> section_bytes, uint64_t raw_checksum, size_t tile,
+                             int section) {
+  return checksum(section_bytes) ^ scramble(raw_checksum + tile * kSections + section);
+}
 
 Fault bad_tiles() { return {FaultKind::bad_input, "bad_checksum", "a copy's bytes do not match their checksum"}; }
 
@@ -85,45 +98,21 @@ size_t TileIndex::bytes_for(const IndexBox& voxels) {
   return sizeof(uint64_t) + sizeof(TileEntry) * TileGrid(voxels).size();
 }
 
-template <class Visit>
-void TileIndex::for_each_piece(Visit visit) const {
-  uint32_t offset = bytes_for(grid_.voxels());
-  const auto smooth = std::ranges::partition_point(order_, [&](uint16_t tile) { return !is_smooth(entries_[tile]); });
-  for (const auto tiles : {std::span(order_.begin(), smooth), std::span(smooth, order_.end())}) {
-    for (uint8_t section = 0; section < kMaxSections; ++section) {
-      for (const uint16_t tile : tiles) {
-        const TileForm& form = entries_[tile].form;
-        if (section > form.layers) continue;
-        const uint32_t size = section == 0 ? form.top_bytes : layer_bytes_[tile];
-        visit(TilePiece{offset, size, tile, section});
-        offset += size;
-      }
-    }
-  }
-}
-
 TileIndex::TileIndex(const IndexBox& voxels, uint64_t raw_checksum, std::span<const std::byte> bytes)
     : TileIndex(voxels, raw_checksum, checked_entries(voxels, raw_checksum, bytes)) {}
 
 TileIndex::TileIndex(const IndexBox& voxels, uint64_t raw_checksum, std::vector<TileEntry> entries)
-    : grid_(voxels),
-      raw_checksum_(raw_checksum),
-      entries_(std::move(entries)),
-      order_(entries_.size()),
-      coded_bytes_(bytes_for(voxels)) {
+    : grid_(voxels), raw_checksum_(raw_checksum), entries_(std::move(entries)), order_(order_of(entries_)) {
   DLVR_CHECK(voxels.count() > 0 && entries_.size() == grid_.size() && entries_.size() <= kMostTiles);
-  layer_bytes_.reserve(entries_.size());
-  for (const auto& [range, form, checksums] : entries_) {
-    const int64_t count = grid_.voxels_of(grid_.tiles().at(layer_bytes_.size())).count();
-    const int most_layers = count >= kLeastLayeredVoxels && form.shift == 0 ? kMaxLayers : 0;
-    if (form.layers > most_layers || form.shift > 31 || std::isnan(range.low) || std::isnan(range.high))
+  std::array<uint64_t, kSections + 1> sizes{bytes_for(voxels)};
+  for (const auto& [range, bytes] : entries_) {
+    if (std::ranges::min(bytes) < sizeof(PieceChecksum) || std::isnan(range.low) || std::isnan(range.high))
       throw bad_tiles();
-    coded_bytes_ += form.top_bytes + form.layers * layer_bytes_.emplace_back(layer_bytes(count));
+    for (int section = 0; section < kSections; ++section) sizes[section + 1] += bytes[section];
   }
-  std::iota(order_.begin(), order_.end(), 0);
-  std::ranges::sort(order_, {}, [&](uint16_t tile) {
-    return std::tuple(is_smooth(entries_[tile]), -entries_[tile].range.high, tile);
-  });
+  std::partial_sum(sizes.begin(), sizes.end(), sizes.begin());
+  if (sizes.back() > UINT32_MAX) throw bad_tiles();
+  std::ranges::copy(sizes, starts_.begin());
 }
 
 void TileIndex::append_to(std::string& out) const {
@@ -133,18 +122,8 @@ void TileIndex::append_to(std::string& out) const {
   out.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
 }
 
-uint64_t TileIndex::dither_seed(const IndexBox& tile_voxels, uint64_t raw_checksum) {
-  return checksum(std::as_bytes(std::span(tile_voxels.low)), raw_checksum);
-}
-
 size_t TileIndex::memory_bytes() const {
-  return sizeof *this + entries_.size() * (sizeof(TileEntry) + 2 * sizeof(uint16_t));
-}
-
-TileSelection TileIndex::everything() const {
-  TileSelection selection(entries_.size());
-  std::ranges::transform(entries_, selection.begin(), &TileEntry::sections);
-  return selection;
+  return sizeof *this + entries_.size() * (sizeof(TileEntry) + sizeof(uint16_t));
 }
 
 TileSelection TileIndex::all_of(const IndexBox& box) const {
@@ -152,7 +131,7 @@ TileSelection TileIndex::all_of(const IndexBox& box) const {
   const IndexBox tiles = grid_.tiles_meeting(box);
   for (int64_t n = 0; n < tiles.count(); ++n) {
     const int64_t tile = grid_.tiles().offset(tiles.at(n));
-    selection[tile] = entries_[tile].sections();
+    selection[tile] = kSections;
   }
   return selection;
 }
@@ -180,9 +159,15 @@ IndexBox TileIndex::crop_to(const TileSelection& selection) const {
 std::vector<TilePiece> TileIndex::pieces(const TileSelection& held, const TileSelection& wanted) const {
   if (held.size() != entries_.size() || wanted.size() != entries_.size()) throw bad_tiles();
   std::vector<TilePiece> found;
-  for_each_piece([&](const TilePiece& piece) {
-    if (held[piece.tile] <= piece.section && piece.section < wanted[piece.tile]) found.push_back(piece);
-  });
+  const uint8_t end = std::min<uint8_t>(std::ranges::max(wanted), kSections);
+  for (uint8_t section = std::ranges::min(held); section < end; ++section) {
+    uint32_t offset = starts_[section];
+    for (const uint16_t tile : order_) {
+      const uint32_t size = entries_[tile].bytes[section];
+      if (held[tile] <= section && section < wanted[tile]) found.push_back({offset, size, tile, section});
+      offset += size;
+    }
+  }
   return found;
 }
 

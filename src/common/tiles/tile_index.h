@@ -31,17 +31,14 @@ constexpr int kStepReach = 2;
 
 // As it is stored.
 struct TileEntry {
-  TileRange range;  // Of the tile, and of the voxels within kStepReach of it.
-  TileForm form;
-  std::array<uint32_t, kMaxSections> checksums{};
-
-  int sections() const { return 1 + form.layers; }
+  TileRange range;                          // Of the tile, and of the voxels within kStepReach of it.
+  std::array<uint16_t, kSections> bytes{};  // Of its pieces.
 };
 
-// For each tile, a number of its sections: 0 leaves it out, 1 is its top alone, and all of them are exact.
+// For each tile, a number of its sections: 0 leaves it out, and kSections are exact.
 using TileSelection = std::vector<uint8_t>;
 
-// One section of one tile. The offset counts from the start of the index.
+// One section of one tile, followed by its checksum. The offset counts from the start of the index.
 struct TilePiece {
   uint32_t offset = 0, size = 0;
   uint16_t tile = 0;
@@ -49,7 +46,10 @@ struct TilePiece {
 };
 
 size_t bytes_of(std::span<const TilePiece> pieces);
-uint32_t piece_checksum(std::span<const std::byte> bytes);
+
+// It ties a section to its place, and to the checksum of the level's floats.
+using PieceChecksum = uint32_t;
+PieceChecksum piece_checksum(std::span<const std::byte> section_bytes, uint64_t raw_checksum, size_t tile, int section);
 
 // What every check of coded bytes throws.
 Fault bad_tiles();
@@ -64,16 +64,16 @@ class TileIndex {
   TileIndex(const IndexBox& voxels, uint64_t raw_checksum, std::vector<TileEntry> entries);
   void append_to(std::string& out) const;
 
-  static uint64_t dither_seed(const IndexBox& tile_voxels, uint64_t raw_checksum);
-
   const TileGrid& grid() const { return grid_; }
   uint64_t raw_checksum() const { return raw_checksum_; }
   const std::vector<TileEntry>& entries() const { return entries_; }
-  size_t coded_bytes() const { return coded_bytes_; }  // Of the index and all tiles.
+  size_t coded_bytes() const { return starts_.back(); }  // Of the index and all tiles.
   size_t memory_bytes() const;
 
   TileSelection nothing() const { return TileSelection(entries_.size()); }
-  TileSelection everything() const;
+  TileSelection everything() const { return all_for(kEveryBit); }
+  // Every tile, as far as it takes to know so many bits.
+  TileSelection all_for(int bits) const { return TileSelection(entries_.size(), sections_for(bits)); }
   // Exactly the tiles that meet the box.
   TileSelection all_of(const IndexBox& box) const;
   // The part of the level that a brick of these tiles takes. It is empty if there are none.
@@ -83,14 +83,11 @@ class TileIndex {
   std::vector<TilePiece> pieces(const TileSelection& held, const TileSelection& wanted) const;
 
  private:
-  template <class Visit>
-  void for_each_piece(Visit visit) const;
-
   TileGrid grid_;
   uint64_t raw_checksum_;
   std::vector<TileEntry> entries_;
-  std::vector<uint16_t> order_, layer_bytes_;
-  size_t coded_bytes_ = 0;
+  std::vector<uint16_t> order_;                   // Of the tiles, within each section.
+  std::array<uint32_t, kSections + 1> starts_{};  // Of each section's pieces, and the end.
 };
 
 // Whether `held` has all of `wanted`.

@@ -1,26 +1,41 @@
 #include "common/tiles/tile_set.h"
 
 #include <algorithm>
-#include <cmath>
+#include <cstring>
 
 #include "common/base/check.h"
 #include "common/volume/left_out.h"
-#include "common/volume/voxels.h"
 
 namespace dlvr {
 namespace {
 
-void fill_with_no_data(const IndexBox& part, const IndexBox& box, std::span<float> values) {
+template <class Voxel>
+void fill_with_no_data(const IndexBox& part, const IndexBox& box, std::span<Voxel> values) {
+  constexpr Voxel kNoData = std::is_same_v<Voxel, float> ? kLeftOut : kLeftOutBits >> 16;
   const int left = std::max(part.low[0], box.low[0]), length = std::min(part.high[0], box.high[0]) - left;
   for (int z = std::max(part.low[2], box.low[2]); z < std::min(part.high[2], box.high[2]); ++z) {
     for (int y = std::max(part.low[1], box.low[1]); y < std::min(part.high[1], box.high[1]); ++y) {
-      float* const row = &values[box.offset({left, y, z})];
+      Voxel* const row = &values[box.offset({left, y, z})];
       int x = 0;
       for (; x + kTileSide <= length; x += kTileSide)
-        std::fill_n(row + x, kTileSide, kLeftOut);  // This compiles to vectors.
-      std::fill(row + x, row + length, kLeftOut);
+        std::fill_n(row + x, kTileSide, kNoData);  // This compiles to vectors.
+      std::fill(row + x, row + length, kNoData);
     }
   }
+}
+
+template <class Voxel>
+void copy_into(const IndexBox& part, const Voxel* from, const IndexBox& box, std::span<Voxel> values) {
+  const int left = std::max(part.low[0], box.low[0]), length = std::min(part.high[0], box.high[0]) - left;
+  for (int z = std::max(part.low[2], box.low[2]); z < std::min(part.high[2], box.high[2]); ++z) {
+    for (int y = std::max(part.low[1], box.low[1]); y < std::min(part.high[1], box.high[1]); ++y)
+      std::copy_n(from + part.offset({left, y, z}), length, &values[box.offset({left, y, z})]);
+  }
+}
+
+template <class Voxel>
+TileTarget<Voxel> target_in(const IndexBox& box, Voxel* first) {
+  return {first, box.size(0), int64_t{box.size(0)} * box.size(1)};
 }
 
 }  // namespace
@@ -61,7 +76,10 @@ void TileSet::point_at(std::span<const TilePiece> pieces, std::span<const std::b
   if (bytes.size() != bytes_of(pieces)) throw bad_tiles();
   const std::byte* next = bytes.data();
   for (const TilePiece& piece : pieces) {
-    if (piece_checksum({next, piece.size}) != index_->entries()[piece.tile].checksums[piece.section]) throw bad_tiles();
+    PieceChecksum stated = 0;
+    const std::span section(next, piece.size - sizeof stated);
+    std::memcpy(&stated, next + section.size(), sizeof stated);
+    if (piece_checksum(section, index_->raw_checksum(), piece.tile, piece.section) != stated) throw bad_tiles();
     next += piece.size;
   }
   next = bytes.data();
@@ -73,7 +91,7 @@ void TileSet::point_at(std::span<const TilePiece> pieces, std::span<const std::b
 }
 
 void TileSet::merge(const TileSet& other) {
-  // Another holder's encoder may have chosen other layers for the same voxels.
+  // Another holder's encoder may have coded the same voxels otherwise.
   const auto entries = [](const TileSet& set) { return std::as_bytes(std::span(set.index_->entries())); };
   if (index_ != other.index_ && !std::ranges::equal(entries(*this), entries(other))) return;
   if (covers(depths_, other.depths_)) return;
@@ -97,11 +115,12 @@ void TileSet::append(std::span<const TilePiece> pieces, std::string& out) const 
   }
 }
 
-void TileSet::decode(const TileSelection& selection, const IndexBox& box, std::span<float> values) const {
+template <class Voxel>
+void TileSet::decode_box(const TileSelection& selection, const IndexBox& box, std::span<Voxel> values, int bits) const {
   const TileGrid& grid = index_->grid();
-  DLVR_CHECK(grid.voxels().contains(box) && std::ssize(values) == box.count() && covers(depths_, selection));
+  DLVR_CHECK(grid.voxels().contains(box) && std::ssize(values) == box.count() && selection.size() == depths_.size());
   const IndexBox tiles = grid.tiles_meeting(box);
-  thread_local std::vector<float> whole_tile;
+  thread_local std::vector<Voxel> whole_tile;
   for (int64_t n = 0; n < tiles.count(); ++n) {
     Index3 at = tiles.at(n);
     const int64_t tile = grid.tiles().offset(at);
@@ -112,27 +131,44 @@ void TileSet::decode(const TileSelection& selection, const IndexBox& box, std::s
       fill_with_no_data(part, box, values);
       continue;
     }
-    const bool is_inside = box.contains(part);
-    if (!is_inside) whole_tile.resize(part.count());
-    const IndexBox& to = is_inside ? box : part;
-    const TileTarget target{is_inside ? &values[box.offset(part.low)] : whole_tile.data(), to.size(0),
-                            int64_t{to.size(0)} * to.size(1)};
-    decode(tile, part, selection[tile], target);
-    if (!is_inside) copy_overlap(part, whole_tile, box, values);
+    if (box.contains(part)) {
+      decode_tile(tile, part, bits, target_in(box, &values[box.offset(part.low)]));
+      continue;
+    }
+    whole_tile.resize(part.count());
+    decode_tile(tile, part, bits, target_in(part, whole_tile.data()));
+    copy_into(part, whole_tile.data(), box, values);
   }
 }
 
-void TileSet::decode_exactly(size_t tile, float* values) const {
-  DLVR_CHECK(depths_[tile] == index_->entries()[tile].sections());
-  const IndexBox voxels = index_->grid().voxels_of(index_->grid().tiles().at(static_cast<int64_t>(tile)));
-  decode(tile, voxels, depths_[tile], {values, voxels.size(0), int64_t{voxels.size(0)} * voxels.size(1)});
+void TileSet::decode(const TileSelection& selection, const IndexBox& box, std::span<float> values, int bits) const {
+  decode_box(selection, box, values, bits);
 }
 
-void TileSet::decode(size_t tile, const IndexBox& voxels, size_t sections, const TileTarget& target) const {
-  if (!decode_tile({voxels.size(0), voxels.size(1), voxels.size(2)}, index_->entries()[tile].form,
-                   TileIndex::dither_seed(voxels, index_->raw_checksum()), std::span(sections_[tile]).first(sections),
-                   target))
-    throw bad_tiles();
+void TileSet::decode(const TileSelection& selection, const IndexBox& box, std::span<uint16_t> values, int bits) const {
+  decode_box(selection, box, values, bits);
+}
+
+template <class Voxel>
+void TileSet::decode_tile(size_t tile, int bits, const TileTarget<Voxel>& target) const {
+  decode_tile(tile, index_->grid().voxels_of(index_->grid().tiles().at(static_cast<int64_t>(tile))), bits, target);
+}
+
+template void TileSet::decode_tile(size_t, int, const TileTarget<float>&) const;
+template void TileSet::decode_tile(size_t, int, const TileTarget<uint16_t>&) const;
+
+void TileSet::decode_exactly(size_t tile, float* values) const {
+  const IndexBox voxels = index_->grid().voxels_of(index_->grid().tiles().at(static_cast<int64_t>(tile)));
+  decode_tile(tile, voxels, kEveryBit, target_in(voxels, values));
+}
+
+template <class Voxel>
+void TileSet::decode_tile(size_t tile, const IndexBox& voxels, int bits, const TileTarget<Voxel>& target) const {
+  DLVR_CHECK(depths_[tile] >= sections_for(bits));
+  std::array<std::span<const std::byte>, kSections> sections;
+  for (int n = 0; n < depths_[tile]; ++n)
+    sections[n] = {sections_[tile][n], index_->entries()[tile].bytes[n] - sizeof(PieceChecksum)};
+  if (!dlvr::decode_tile({voxels.size(0), voxels.size(1), voxels.size(2)}, sections, bits, target)) throw bad_tiles();
 }
 
 }  // namespace dlvr

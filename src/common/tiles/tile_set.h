@@ -34,20 +34,26 @@ class TileSet {
   // Appends pieces that it holds, back to back.
   void append(std::span<const TilePiece> pieces, std::string& out) const;
 
-  // Fills `values` with a box of the level. The set covers `selection`, and tiles that it leaves out become
-  // kLeftOut, a NaN.
-  // Throws bad_tiles().
-  void decode(const TileSelection& selection, const IndexBox& box, std::span<float> values) const;
+  // Fills `values` with a box of the level, as decode_tile gives it. Tiles that `selection` leaves out become kLeftOut,
+  // a NaN. Of the others, the set has enough for so many bits. Throws bad_tiles().
+  void decode(const TileSelection& selection, const IndexBox& box, std::span<float> values, int bits = kEveryBit) const;
+  void decode(const TileSelection& selection, const IndexBox& box, std::span<uint16_t> values, int bits) const;
+  // Likewise one whole tile, as floats or half-words.
+  template <class Voxel>
+  void decode_tile(size_t tile, int bits, const TileTarget<Voxel>& target) const;
   // One tile that it holds whole, x fastest. Throws likewise.
   void decode_exactly(size_t tile, float* values) const;
 
  private:
-  void decode(size_t tile, const IndexBox& voxels, size_t sections, const TileTarget& target) const;
+  template <class Voxel>
+  void decode_box(const TileSelection& selection, const IndexBox& box, std::span<Voxel> values, int bits) const;
+  template <class Voxel>
+  void decode_tile(size_t tile, const IndexBox& voxels, int bits, const TileTarget<Voxel>& target) const;
   void point_at(std::span<const TilePiece> pieces, std::span<const std::byte> bytes);
 
   std::shared_ptr<const TileIndex> index_;
   TileSelection depths_;
-  std::vector<std::array<const std::byte*, kMaxSections>> sections_;
+  std::vector<std::array<const std::byte*, kSections>> sections_;
   std::vector<std::shared_ptr<const std::string>> buffers_;
 };
 

@@ -23,9 +23,6 @@ class PictureKind {
     return shows_all() || figure_shows(overlap(part, drawn_), low, high);
   }
 
-  // Whether no bit of a voxel may be left out.
-  bool is_exact() const { return surfaces_.has_value(); }
-
   // How many voxels aside from a ray its samples may lie.
   double sample_spread() const { return surfaces_ ? 0.5 : 0; }
 

@@ -48,7 +48,8 @@ void ReaderAhead::order(FrameId id, const FrameRequest& request, const ReadyTime
   const TimestepFacts& facts = *timestep.facts;
   const auto subject = std::make_shared<const Subject>(facts.key, facts.geometry, request.view, facts.content);
   const Duration limit = std::chrono::milliseconds(request.limit_ms);
-  for (auto& [holder, tasks] : plan_reading(ranked_view, timestep, fleet_, limit, within, Clock::now()))
+  for (auto& [holder, tasks] :
+       plan_reading(ranked_view, timestep, fleet_, limit, within, Clock::now(), bit_options_for(request, ranked_view)))
     send_(holder, {id, subject, std::move(tasks), true});
 }
 

@@ -256,12 +256,13 @@ struct Assigner::Bricks {
 
 Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, Level region) const {
   const TimestepFacts& facts = *timestep_.facts;
+  const int bits = estimate.cuts.bits;
   Bricks bricks;
   const auto add = [&](const TreeBox& box, Level level, int count) {
     const BrickKey key = brick_around(facts.key, facts.tree, box, region, level);
     const double bytes = brick_bytes(facts.tree, facts.tree.region_around(box, region), level);
     const auto tag = bytes >= kLargeBrickBytes ? std::optional(tag_of(key)) : std::nullopt;
-    bricks.needs.emplace_back(tag, read_class(region, level), count, count * bytes);
+    bricks.needs.emplace_back(tag, read_class(region, level, bits), count, count * bytes * read_share(bits));
   };
   if (!region && may_be_large(facts.geometry, region, estimate.finest)) {
     for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece))
@@ -380,7 +381,8 @@ Task Assigner::task_for(const PieceEstimate& estimate, std::shared_ptr<const std
             .effort = static_cast<float>(share.part * effort(estimate)),
             .thrifty = fleet_.link.bytes_per_s() < kThriftyBytesPerSecond,
             .bytes = static_cast<float>(share.part * bytes(estimate)),
-            .layers = ranked_view_.most_layers()};
+            .layers = ranked_view_.most_layers(),
+            .bits = estimate.cuts.bits};
   ranked_view_.for_each_scene(estimate.piece,
                               [&](const TreeRange& scene, const auto& /*entries*/) { task.scenes.push_back(scene); });
   const TimestepFacts& facts = *timestep_.facts;

@@ -53,4 +53,9 @@ CutChoice BitOptions::choose(const RankedView& ranked_view, const Rates& rates, 
   return best;
 }
 
+BitOptions bit_options_for(const FrameRequest& request, const RankedView& ranked_view, std::optional<int> fixed) {
+  if (!request.may_round() || ranked_view.ranking().empty()) return BitOptions();
+  return fixed ? BitOptions(std::max(*fixed, fewest_bits(request.view))) : BitOptions(ranked_view.bit_errors());
+}
+
 }  // namespace dlvr

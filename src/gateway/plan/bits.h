@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "common/protocol/frame.h"
 #include "gateway/plan/cuts.h"
 #include "image/score/bit_errors.h"
 
@@ -37,5 +38,8 @@ class BitOptions {
  private:
   std::vector<Option> options_;
 };
+
+// For all of a request's pictures, since any may be its last. `fixed` bits are a baseline for experiments.
+BitOptions bit_options_for(const FrameRequest& request, const RankedView& ranked_view, std::optional<int> fixed = {});
 
 }  // namespace dlvr

@@ -175,7 +175,8 @@ Worker Team::as_borrower(HolderId id) const {
   const double likely_part = std::min(part_, of_.fleet.tuning.borrow_aim / worker.whole_s);
   const double tiles_across = std::cbrt(voxel_bytes_ / sizeof(float)) / kTileSide;
   const double under_bands = voxel_bytes_ * std::min(likely_part + kTilesAroundBands / (tiles_across + 1), 1.0);
-  worker.share.lent_bytes = kCodedShare * under_bands * std::max(1 - held_by(id), kLeastLacking);
+  worker.share.lent_bytes =
+      kCodedShare * read_share(of_.estimate.cuts.bits) * under_bands * std::max(1 - held_by(id), kLeastLacking);
   worker.set_up_s =
       (kEffortPerTask + loan_effort(worker.share.lent_bytes) + kEffortPerDecodedByte * voxel_bytes_) / holder.speed;
   double least_s = HUGE_VAL;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/hash.h"
+#include "common/protocol/brick_key.h"
 #include "common/tiles/tile_index.h"
 #include "common/view/stripe.h"
 #include "common/volume/depth_order.h"
@@ -66,7 +67,10 @@ Style style_of(const TimestepFacts& facts, const View& view) {
 
 RankedView::RankedView(const TimestepFacts& facts, const View& view, const std::stop_token& stop)
     : RankedView(facts.tree, view.camera, facts.ranker.rank(view, stop), style_of(facts, view),
-                 std::span(view.transfer.points).size_bytes(), view.pixels()) {}
+                 std::span(view.transfer.points).size_bytes(), view.pixels()) {
+  // The planner cannot tell what small blocks take to read, and holders keep them decoded for all views.
+  if (may_be_large(facts.geometry, 0, 0)) bit_errors_ = estimate_bit_errors(tree_, facts.summaries, view, ranking_);
+}
 
 RankedView::RankedView(const BlockTree& tree, const Camera& camera, Ranking ranking, Style style, size_t style_bytes,
                        Size pixels)

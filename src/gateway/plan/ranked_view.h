@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "gateway/plan/rates.h"
+#include "image/score/bit_errors.h"
 #include "image/score/fewer_rays.h"
 #include "image/score/timestep.h"
 
@@ -74,6 +75,7 @@ class RankedView {
     return std::span(entries_).subspan(piece.begin, piece.size());
   }
 
+  const BitErrors& bit_errors() const { return bit_errors_; }
   RayGrid sparsest_grid() const { return fewer_rays_.size() - 1; }
   // The sparsest one in which the whole view at level 3 looks hardly worse than with every ray.
   RayGrid sketch_grid() const;
@@ -117,6 +119,7 @@ class RankedView {
   std::vector<Entry> entries_;
   bool are_all_roots_ = true;  // Whether each entry is a whole block of a uniform dataset.
   uint32_t most_layers_ = 0;
+  BitErrors bit_errors_ = only_every_bit();
   std::vector<Cost> sketch_costs_;
   std::vector<Mark> marks_;
   Piece whole_;

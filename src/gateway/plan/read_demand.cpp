@@ -23,7 +23,7 @@ std::array<BlockReading, kCoarsest> reading_per_block(const Geometry& geometry, 
     for (Level level = 0; level < kCoarsest; ++level) {
       const auto& [cold, warm] = std::tie(holder.reads.cold, holder.reads.warm);
       // Coarse levels are mostly drawn from regions, which are often kept decoded.
-      const int own = read_class(0, level), usual = read_class(level, level);
+      const int own = read_class(0, level, bits), usual = read_class(level, level, bits);
       per_block[level].cold.add(share * bytes[level], {share * cold[own].disk_s, (level ? warm : cold)[usual].effort});
       per_block[level].warm.add(share * bytes[level], {share * warm[own].disk_s, warm[usual].effort});
     }

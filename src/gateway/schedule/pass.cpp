@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/base/check.h"
 #include "common/protocol/receipts.h"
 
 namespace dlvr {
@@ -149,7 +150,7 @@ void Pass::insure(Time now) {
     const std::vector<Drawer> drawers = assigner.candidates(planned.piece, kCoarsest);
     if (drawers.empty()) continue;
     --insurances_left_;
-    const PieceEstimate estimate = assigner.estimate(planned.piece, {.grid = planned.cuts.grid});
+    const PieceEstimate estimate = assigner.estimate(planned.piece, planned.cuts.no_finer_than(kCoarsest));
     const Sharing sharing = assigner.share(estimate, estimate.stripes, drawers, Priority::urgent, now);
     if (sharing.finish > times_.finish) continue;
     const DrawingId backup = add_backup(id, kCoarsest, estimate);
@@ -440,6 +441,7 @@ Picture Pass::picture(Time now) const {
   Picture picture{.cuts = plan_.cuts, .pass = dispatcher_.pass(), .summary = summary(now)};
   Manifest& manifest = picture.manifest;
   manifest.fewer_rays = ranked_view.fewer_rays(plan_.cuts.grid);
+  manifest.bits = plan_.cuts.bits;
   for (const RankedBlock& block : ranked_view.ranking()) {
     manifest.ids.push_back(block.id);
     manifest.parts.push_back(block.part);
@@ -474,6 +476,7 @@ Picture Pass::picture(Time now) const {
 
   std::ranges::sort(drawn, {}, [](const Drawing* drawing) { return drawing->estimate.piece.begin; });
   for (const Drawing* drawing : drawn) {
+    DLVR_CHECK(drawing->estimate.cuts.bits == manifest.bits);
     picture.parts.insert(picture.parts.end(), drawing->parts.begin(), drawing->parts.end());
     for (const RankedView::Entry& entry : ranked_view.entries(drawing->estimate.piece))
       manifest.levels[entry.rank] = drawing->estimate.cuts.level(entry.rank);

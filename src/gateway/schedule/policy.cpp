@@ -40,6 +40,7 @@ bool apply(const std::string& word, SchedulePolicy& policy) {
   };
   if (double level = 0; is("level:", kCoarsest, level)) {
     policy.one_level = static_cast<Level>(level);
+    policy.one_bits = policy.one_bits.value_or(kEveryBit);
     policy.hedges = false;
     return true;
   }

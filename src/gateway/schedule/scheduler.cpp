@@ -131,9 +131,11 @@ std::unique_ptr<FrameWork> Scheduler::make_work(Frame& frame, std::shared_ptr<co
   const bool is_alone = now < abandoned_ + kCancelledWorkShows && std::ranges::none_of(frames_, is_anothers);
   if (streams_.at(frame.stream).pace.is_at_rest())
     fleet_.prices.note_arrival(is_alone ? Seconds() : fleet_.backlog(Priority::normal, now));
+  FrameWork::Terms terms = terms_of(frame, style);
+  terms.bits = bit_options_for(frame.request, *ranked_view, policy_.one_bits);
   return std::make_unique<FrameWork>(
       PassContext{std::move(ranked_view), frame.timestep, frame.times, fleet_, totals_, seed_ + (frame.id << 16)},
-      policy_, terms_of(frame, style));
+      policy_, std::move(terms));
 }
 
 void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view, Time now) {

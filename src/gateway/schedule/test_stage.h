@@ -181,6 +181,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
         if (level_in(task, block.id) == kMissing || !(part.stripes & stripe_bit(stripe))) continue;
         ++times_blended;
         ASSERT_TRUE(task.frame == frame && level_in(task, block.id) == listed) << "block " << block.id;
+        ASSERT_EQ(task.task.bits, picture.manifest.bits);
         ASSERT_EQ(task.rays, picture.manifest.rays());
       }
       ASSERT_EQ(times_blended, listed == kMissing ? 0 : 1) << "block " << block.id << ", stripe " << stripe;

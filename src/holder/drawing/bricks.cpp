@@ -104,10 +104,11 @@ bool BrickReader::is_worth_keeping(const Fetch& fetch) const {
 }
 
 TileSelection BrickReader::choose(const Job& job, const Fetch& fetch, const TileIndex& index) {
-  if (job.is_prefetch) return index.everything();
+  if (job.is_prefetch) return index.all_for(fetch.key.bits);
   const Task& task = job.task;
   return chooser_for(job, fetch)
-      ->choose(index, fetch.key.level, fetch.drawn.places, {task.first_stripe, task.end_stripe, task.stripes});
+      ->choose(index, fetch.key.level, fetch.drawn.places, {task.first_stripe, task.end_stripe, task.stripes},
+               fetch.key.bits);
 }
 
 void BrickReader::hold(const Job& job, const Fetch& fetch, TileSet tiles, Held& held) {
@@ -145,10 +146,7 @@ FetchState BrickReader::look_up(const Job& job, Fetch& fetch) {
   fetch.workspace = held;
   if (const std::optional<Loaded> kept = cache_.find(fetch.key, BrickForm::decoded)) {
     const auto& decoded = *static_cast<const Decoded*>(kept->data.get());
-    const auto serves = [&] {
-      return covers(decoded.depths, choose(job, fetch, *decoded.index)) &&
-             chooser_for(job, fetch)->usable(*decoded.index, decoded.depths) == decoded.depths;
-    };
+    const auto serves = [&] { return covers(decoded.depths, choose(job, fetch, *decoded.index)); };
     if (fits(job, fetch, *decoded.index) && (decoded.is_whole || (!job.is_prefetch && serves())))
       held->brick = decoded.brick;
   }
@@ -210,23 +208,23 @@ void BrickReader::keep_decoded(const Job& job, const Fetch& fetch, Held& held) {
   const size_t largest = room_for(stored_voxels(job, fetch, fetch.key.region));
   if (spares_->stock_up(largest) || !touch_more(held.memory, room_for(box))) return;
   held.brick = std::make_shared<Brick>(geometry, Voxels{fetch.key.level, box, std::move(held.memory)},
-                                       tile_source(tiles, held.wanted, box));
+                                       tile_source(tiles, held.wanted, box, fetch.key.bits));
   offer_decoded(fetch, tiles, held.wanted, held.brick);
 }
 
 void BrickReader::offer_decoded(const Fetch& fetch, const TileSet& tiles, const TileSelection& depths,
                                 const std::shared_ptr<const Brick>& brick) {
-  const auto decoded =
-      std::make_shared<const Decoded>(tiles.shared_index(), depths, brick, depths == tiles.index().everything());
+  const auto decoded = std::make_shared<const Decoded>(tiles.shared_index(), depths, brick,
+                                                       covers(depths, tiles.index().all_for(fetch.key.bits)));
   cache_.offer(fetch.key, BrickForm::decoded,
                {decoded, memory_bytes(*brick) + tiles.index().memory_bytes(), fetch.is_large()});
 }
 
 std::shared_ptr<const Brick> BrickReader::decode_once(const Geometry& geometry, Level level, const TileSet& tiles,
-                                                      const TileSelection& wanted) {
+                                                      const TileSelection& wanted, int bits) {
   Voxels voxels{level, tiles.index().crop_to(wanted), {}};
   if (voxels.box.count() == 0) return nullptr;
-  const BrickSource source = tile_source(tiles, wanted, voxels.box);
+  const BrickSource source = tile_source(tiles, wanted, voxels.box, bits);
   if (sizeof(float) * voxels.box.count() < kLargeBrickBytes)
     return std::make_shared<Brick>(geometry, std::move(voxels), source);
   voxels.values = spares_->take(room_for(voxels.box));
@@ -247,12 +245,14 @@ std::shared_ptr<const Brick> BrickReader::decode(const Job& job, const Fetch& fe
   const Geometry geometry = geometry_of(job, fetch);
   const TileSet& tiles = *held.tiles;
   if (tiles.index().crop_to(held.wanted).count() == 0) return nullptr;
-  const IndexBox box = tiles.index().crop_to(tiles.depths());
+  const int bits = fetch.key.bits;
+  TileSelection depths = tiles.depths();
+  std::ranges::replace_if(depths, [least = sections_for(bits)](int depth) { return depth < least; }, 0);
+  const IndexBox box = tiles.index().crop_to(depths);
   if (!keeps_at_once(fetch, sizeof(float) * room_for(box)))
-    return decode_once(geometry, fetch.key.level, tiles, held.wanted);
-  const TileSelection depths = chooser_for(job, fetch)->usable(tiles.index(), tiles.depths());
+    return decode_once(geometry, fetch.key.level, tiles, held.wanted, bits);
   auto brick =
-      std::make_shared<const Brick>(geometry, Voxels{fetch.key.level, box, {}}, tile_source(tiles, depths, box));
+      std::make_shared<const Brick>(geometry, Voxels{fetch.key.level, box, {}}, tile_source(tiles, depths, box, bits));
   offer_decoded(fetch, tiles, depths, brick);
   return brick;
 }

@@ -33,7 +33,7 @@ class BrickReader {
 
   // Some tiles as a brick that is not kept. Null if there are none.
   std::shared_ptr<const Brick> decode_once(const Geometry& geometry, Level level, const TileSet& tiles,
-                                           const TileSelection& wanted);
+                                           const TileSelection& wanted, int bits);
 
   // For lending: at least the tiles that `choose` picks, through the cache. It may wait for the disk, or throw a Fault.
   TileSet tiles_for(const BrickKey& key, const std::function<TileSelection(const TileIndex&)>& choose);

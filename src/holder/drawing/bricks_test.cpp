@@ -41,12 +41,13 @@ class BrickReaderTest : public testing::Test {
   }
 
   std::shared_ptr<Job> job_for(const Transfer& transfer, Level level = 0) {
-    const View view{64, 64, {{{-300, 32, 32}}, {{0, 32, 32}}, {{0, 0, 1}}}, transfer};
+    const View view{64, 64, {{{-300, 32, 32}}, {{0, 32, 32}}, {{0, 0, 1}}}, transfer, clip};
     const Task task{.scenes = {{kFirst}},
                     .levels = std::make_shared<const std::vector<Level>>(1, level),
                     .fingerprints = {block.fingerprint},
                     .stripes = ~StripeMask{0},
-                    .end_stripe = 8};
+                    .end_stripe = 8,
+                    .bits = bits};
     auto job = std::make_shared<Job>(0, 0, std::make_shared<const Subject>(TimestepKey(), geometry, view), task);
     fetcher.provide_for(*job);
     return job;
@@ -78,19 +79,23 @@ class BrickReaderTest : public testing::Test {
   const std::shared_ptr<FaultyDisk> disk = std::make_shared<FaultyDisk>();
   Store store{disk, 0};
   Geometry geometry = kGeometry;
+  int bits = kEveryBit;
+  std::optional<Box> clip;
   BlockKey block;
   BrickCache cache{1 << 30};
   BrickReader reader{store, cache};
   Fetcher fetcher{cache, std::bind_front(&BrickReader::look_up, &reader)};
 };
 
-TEST_F(BrickReaderTest, ReadsOnlyTheTilesAndLayersThatAViewNeedsAndEachOnce) {
+TEST_F(BrickReaderTest, ReadsOnlyTheTilesAndBitsThatAViewNeedsAndEachOnce) {
   EXPECT_EQ(use(above(9)), nullptr);
   EXPECT_EQ(store.bytes_read(), TileIndex::bytes_for(stored_box(kGeometry, kFirst, 0)));
-  const uint64_t whole = store.bytes_of(block, 0, 0), faint = bytes_for(above(4.1, 0.01));
-  EXPECT_LT(faint, whole / 2);
-  EXPECT_EQ(bytes_for(above(4.1, 0.01)), 0);
-  EXPECT_GT(bytes_for(above(4.1, 100)), 0);
+  bits = 4;
+  const uint64_t whole = store.bytes_of(block, 0, 0), rounded = bytes_for(above(4.1));
+  EXPECT_LT(rounded, whole / 8);
+  EXPECT_EQ(bytes_for(above(4.1)), 0);
+  bits = kEveryBit;
+  EXPECT_NEAR(bytes_for(above(4.1)) + rounded, whole / 2.0, whole / 10.0);
   EXPECT_EQ(fetcher.totals().hits, 1);
   const std::shared_ptr<const Brick> brick = use(above(4.1, 100));
   EXPECT_NEAR(brick->voxels.at({5, 6, 60}), value_at({5, 6, 60}), 1e-5);
@@ -136,21 +141,31 @@ TEST_F(BrickReaderTest, AnotherThreadMayDecodeAtTheSameTime) {
   EXPECT_NEAR(reader.scenes_for(*job).at(0).bricks.at(0)->voxels.at({1, 2, 3}), value_at({1, 2, 3}), 1e-2);
 }
 
-TEST_F(BrickReaderTest, CoarseTilesOfOneViewNeverShowInAnotherForWhichTheyAreClear) {
-  for (int n = 0; n < 5; ++n) use(above(0, 0.001));
-  const std::shared_ptr<const Brick> brick = use(above(3, 1000));
-  for (int64_t n = 0; n < brick->voxels.box.count(); ++n) {
-    ASSERT_FALSE(brick->voxels.values[n] > 3.0001 && brick->voxels.box.at(n)[2] < 32);
-    ASSERT_TRUE(brick->voxels.box.at(n)[2] >= 16 || std::isnan(brick->voxels.values[n]));
+TEST_F(BrickReaderTest, ABrickThatIsKeptDecodedServesOnlyItsOwnBits) {
+  for (const Level level : {0, 1}) {
+    for (const int wanted : {kEveryBit, 4, 3, 10, 4, kEveryBit}) {
+      bits = wanted;
+      for (int n = 0; n < 10; ++n) {
+        ASSERT_EQ(use(above(0), level)->voxels.at({5, 6, 7}), with_bits(value_at({5, 6, 7}), bits));
+        if (const std::shared_ptr<Job> prefetch = fetcher.next_prefetch()) read(prefetch);
+      }
+      EXPECT_EQ(use(above(0), level), use(above(0), level));
+    }
   }
+  store.drop(std::vector<ItemKey>{block});
+  EXPECT_EQ(cache.used_bytes(), 0);
 }
 
-TEST_F(BrickReaderTest, NorDoThoseOfASmallBrickThatIsKeptDecoded) {
-  for (int n = 0; n < 5; ++n) use(above(0, 0.001), 1);
+TEST_F(BrickReaderTest, ABrickThatIsKeptDecodedLeavesOutTilesThatWereReadForFewerBits) {
+  bits = 4;
+  use(above(0), 1);
+  bits = kEveryBit;
+  clip = Box{{{0, 0, 44}}, {{64, 64, 64}}};
+  for (int n = 0; n < 6; ++n) use(above(0), 1);
   ASSERT_GT(cache.used_bytes(BrickForm::decoded), 0);
-  const std::shared_ptr<const Brick> brick = use(above(2, 1000), 1);
-  for (int64_t n = 0; n < brick->voxels.box.count(); ++n)
-    ASSERT_FALSE(brick->voxels.values[n] > 2.0001 && brick->voxels.box.at(n)[2] < 16);
+  EXPECT_GT(use(above(0), 1)->voxels.box.low[2], 0);
+  clip.reset();
+  EXPECT_EQ(use(above(0), 1)->voxels.at({5, 6, 7}), value_at({5, 6, 7}));
 }
 
 TEST_F(BrickReaderTest, StillDrawsWhatTheCacheHasLostMeanwhile) {

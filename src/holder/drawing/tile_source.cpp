@@ -4,9 +4,9 @@
 
 namespace dlvr {
 
-BrickSource tile_source(const TileSet& tiles, const TileSelection& selection, const IndexBox& box) {
+BrickSource tile_source(const TileSet& tiles, const TileSelection& selection, const IndexBox& box, int bits) {
   const TileGrid& grid = tiles.index().grid();
-  BrickSource source{.read = [&](Voxels& part) { tiles.decode(selection, part.box, part.values); }};
+  BrickSource source{.read = [&, bits](Voxels& part) { tiles.decode(selection, part.box, part.values, bits); }};
   if (sizeof(float) * box.count() < kLargeBrickBytes) {
     source.parts = {{box}};
     return source;

@@ -39,10 +39,10 @@ std::vector<Need> Borrower::needs_of(const Job& job) const {
     auto& chooser = choosers[{use.is_of_colours, use.drawn.depth, use.drawn.tier}];
     if (!chooser) chooser = make_chooser(*job.subject, use);
     const auto choose = [=](const TileIndex& index) {
-      return chooser->choose(index, use.key.level, use.drawn.places, stripes);
+      return chooser->choose(index, use.key.level, use.drawn.places, stripes, use.key.bits);
     };
     needs.push_back({use.key, use.stored, choose});
-    if (std::optional<CheckedTiles> held = borrowed_.find(use.key)) needs.back().hold(std::move(*held));
+    if (std::optional<CheckedTiles> held = borrowed_.find(as_stored(use.key))) needs.back().hold(std::move(*held));
   }
   return needs;
 }
@@ -97,7 +97,7 @@ Async<Borrower::Asking> Borrower::fetch(const Job& job, std::span<Need> needs, b
 
 void Borrower::keep(std::span<const Need> needs) {
   for (const Need& need : needs) {
-    if (need.held && !need.is_own) borrowed_.keep(need.key, *need.held, Clock::now());
+    if (need.held && !need.is_own) borrowed_.keep(as_stored(need.key), *need.held, Clock::now());
   }
   lending_.tell_gateways();
 }
@@ -164,7 +164,8 @@ Async<LoanResult> Borrower::borrow(std::shared_ptr<const Job> job) {
     const BlockTree tree(drawn.subject->geometry);
     std::vector<std::shared_ptr<const Brick>> bricks;
     for (const Need& need : needs)
-      bricks.push_back(decode_(tree.geometry(need.block.tier), need.key.level, need.held->tiles, need.wanted));
+      bricks.push_back(
+          decode_(tree.geometry(need.block.tier), need.key.level, need.held->tiles, need.wanted, need.key.bits));
     return bricks;
   };
   co_return result;

@@ -10,8 +10,8 @@ namespace dlvr {
 // Fetches from other holders the tiles that a task needs.
 class Borrower {
  public:
-  using Decode =
-      std::function<std::shared_ptr<const Brick>(const Geometry&, Level, const TileSet&, const TileSelection&)>;
+  using Decode = std::function<std::shared_ptr<const Brick>(const Geometry&, Level, const TileSet&,
+                                                            const TileSelection&, int bits)>;
 
   Borrower(Endpoint& endpoint, BorrowedTiles& borrowed, LendingService& lending, Decode decode, size_t drawing_bytes)
       : endpoint_(endpoint),

@@ -33,6 +33,7 @@ BrickCache::Record& BrickCache::record_of(const BrickKey& key) {
     std::erase_if(records_,
                   [](const auto& entry) { return !entry.second.kept[kCoded] && !entry.second.kept[kDecoded]; });
   constexpr double kUnusedHalfLives = 8;
+  if (key.bits < kEveryBit) bits_met_.insert(key.bits);
   return records_.try_emplace(key, Record{half_lives_ - kUnusedHalfLives}).first->second;
 }
 
@@ -52,7 +53,7 @@ void BrickCache::link(const BrickKey& key, Record& record) {
     if (!kept) continue;
     rows_[form].ranks.emplace(worth(key, record.uses, form, kept->bytes), key);
     rows_[form].bytes += kept->bytes;
-    if (kept->is_large) large_.emplace(record.uses, tag_of(key));
+    if (kept->is_large && key.bits == kEveryBit) large_.emplace(record.uses, tag_of(key));
   }
 }
 
@@ -62,7 +63,7 @@ void BrickCache::unlink(const BrickKey& key, const Record& record) {
     if (!kept) continue;
     rows_[form].ranks.erase({worth(key, record.ranked_uses, form, kept->bytes), key});
     rows_[form].bytes -= kept->bytes;
-    if (kept->is_large) large_.erase({record.ranked_uses, tag_of(key)});
+    if (kept->is_large && key.bits == kEveryBit) large_.erase({record.ranked_uses, tag_of(key)});
   }
 }
 
@@ -77,6 +78,11 @@ void BrickCache::put(const BrickKey& key, BrickForm form, std::optional<Loaded> 
 void BrickCache::note_use(const BrickKey& key) {
   const std::scoped_lock lock(mutex_);
   half_lives_ += 1 / std::max(kHalfLifeUsesPerBrick * rows_[kCoded].ranks.size(), kLeastHalfLifeUses);
+  count_use(key);
+  if (key.bits < kEveryBit) count_use(as_stored(key));
+}
+
+void BrickCache::count_use(const BrickKey& key) {
   Record& record = record_of(key);
   const bool was_ranked = record.uses == record.ranked_uses;
   record.uses = half_lives_ + std::log2(1 + std::exp2(record.uses - half_lives_));
@@ -96,7 +102,7 @@ void BrickCache::set_decoding_cost(double ratio) {
 
 std::optional<Loaded> BrickCache::find(const BrickKey& key, BrickForm form) const {
   const std::scoped_lock lock(mutex_);
-  const auto found = records_.find(key);
+  const auto found = records_.find(form == BrickForm::coded ? as_stored(key) : key);
   return found == records_.end() ? std::nullopt : found->second.kept[static_cast<int>(form)];
 }
 
@@ -124,7 +130,7 @@ bool BrickCache::wants_decoded(const BrickKey& key, size_t bytes) {
 void BrickCache::offer(const BrickKey& key, BrickForm form, Loaded loaded) {
   const std::scoped_lock lock(mutex_);
   if (loaded.bytes > limit_bytes_) return;
-  put(key, form, std::move(loaded));
+  put(form == BrickForm::coded ? as_stored(key) : key, form, std::move(loaded));
   while (rows_[kCoded].bytes + rows_[kDecoded].bytes > limit_bytes_ - reserved_bytes_) {
     update_ranks();
     const auto &coded = rows_[kCoded].ranks, &decoded = rows_[kDecoded].ranks;
@@ -138,7 +144,10 @@ void BrickCache::offer(const BrickKey& key, BrickForm form, Loaded loaded) {
 void BrickCache::forget(BrickKey item) {
   const std::scoped_lock lock(mutex_);
   for (item.level = 0; item.level < kLevels; ++item.level) {
-    if (const auto node = records_.extract(item)) unlink(item, node.mapped());
+    for (const int bits : bits_met_) {
+      item.bits = bits;
+      if (const auto node = records_.extract(item)) unlink(item, node.mapped());
+    }
   }
 }
 

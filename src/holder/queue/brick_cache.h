@@ -17,6 +17,12 @@ enum class BrickForm : uint8_t {
   decoded,  // Ready to be drawn.
 };
 
+// A brick is decoded anew for each number of bits, but its coded tiles serve them all.
+inline BrickKey as_stored(BrickKey key) {
+  key.bits = kEveryBit;
+  return key;
+}
+
 // A brick in memory. In the simulator there is only its size.
 struct Loaded {
   std::shared_ptr<const void> data;
@@ -43,7 +49,7 @@ class BrickCache {
   bool wants_decoded(const BrickKey& key, size_t bytes);
   // It replaces what was there, and stays unless everything else is worth more.
   void offer(const BrickKey& key, BrickForm form, Loaded loaded);
-  // Every level of this block or region.
+  // Every level of this block or region, with any bits.
   void forget(BrickKey item);
   void clear();
 
@@ -71,6 +77,7 @@ class BrickCache {
   };
 
   Record& record_of(const BrickKey& key);
+  void count_use(const BrickKey& key);
   void update_ranks();
   void link(const BrickKey& key, Record& record);
   void unlink(const BrickKey& key, const Record& record);
@@ -84,6 +91,7 @@ class BrickCache {
       used_since_ranked_;  // Small bricks are many, and their order matters only once the cache is full.
   std::array<Row, 2> rows_;
   std::set<std::pair<double, BrickTag>> large_;
+  std::set<int> bits_met_{kEveryBit};  // In the records' keys.
   double half_lives_ = 0, decoding_cost_ = -3;
 };
 

@@ -19,7 +19,10 @@ constexpr double kBytesPerCall = 64 << 10;
 
 constexpr size_t kMostUsedPrefetches = 32, kMostJobsAhead = 1024;
 
-int class_of(const Fetch& fetch) { return read_class(fetch.key.region, fetch.key.level); }
+int class_of(const Fetch& fetch) { return read_class(fetch.key.region, fetch.key.level, fetch.key.bits); }
+
+// What ReadCost counts in.
+double weighted_bytes(const Fetch& fetch) { return read_share(fetch.key.bits) * fetch.brick_bytes; }
 
 }  // namespace
 
@@ -32,7 +35,7 @@ void Fetcher::Tally::add(const Fetch& fetch) {
   const auto fade = [](double& sum, double more) { sum = kKeptPerFetch * sum + more; };
   fade(fetches, 1);
   fade(misses, fetch.bytes_read > 0);
-  fade(brick_bytes, fetch.brick_bytes);
+  fade(brick_bytes, weighted_bytes(fetch));
   fade(bytes_read, fetch.bytes_read);
   fade(decoded_bytes, fetch.state.decoded_bytes);
 }
@@ -48,7 +51,7 @@ void Fetcher::provide_for(Job& job) {
     if (!fetch.was_cached) {
       const Tally& unknown = tallies_[class_of(fetch)].unknown;
       fetch.state.decoded_bytes =
-          fetch.brick_bytes * (unknown.fetches > 0 ? unknown.decoded_bytes / unknown.brick_bytes : 1);
+          unknown.fetches > 0 ? weighted_bytes(fetch) * unknown.decoded_bytes / unknown.brick_bytes : fetch.brick_bytes;
     }
     if (fetch.state.is_loaded() && !job.is_prefetch) tally(fetch);
     if (fetch.state.is_worth_keeping && !job.is_prefetch) prefetch_used(job.subject->geometry, use);
@@ -65,7 +68,10 @@ void Fetcher::tally(const Fetch& fetch) {
 }
 
 void Fetcher::prefetch_region(const Geometry& geometry, const RegionKey& region) {
-  prefetches_.push_back({geometry, brick_of(region, kCoarsest), BlockTree(geometry).leaf(region.corner)});
+  BrickKey key = brick_of(region, kCoarsest);
+  // As most sketches want it.
+  if (may_be_large(geometry, 0, 0)) key.bits = kSectionBits.front();
+  prefetches_.push_back({geometry, key, BlockTree(geometry).leaf(region.corner)});
 }
 
 void Fetcher::prefetch_used(const Geometry& geometry, const BrickUse& use) {
@@ -132,7 +138,7 @@ void Fetcher::note_time(Time now) {
 double Fetcher::bytes_left(const Fetch& fetch) const {
   if (fetch.state.bytes_left) return *fetch.state.bytes_left;
   const Tally& unknown = tallies_[class_of(fetch)].unknown;
-  return fetch.brick_bytes * (unknown.fetches > 0 ? unknown.bytes_read / unknown.brick_bytes : kGuessedShareRead);
+  return weighted_bytes(fetch) * (unknown.fetches > 0 ? unknown.bytes_read / unknown.brick_bytes : kGuessedShareRead);
 }
 
 double Fetcher::disk_seconds(const Fetch& fetch) const {
@@ -144,14 +150,14 @@ double Fetcher::seconds_per_byte(double speed) const {
 }
 
 ReadStep Fetcher::start(std::shared_ptr<Job> job, Fetch& fetch, double speed) {
-  running_.insert(fetch.key);
+  running_.insert(as_stored(fetch.key));
   const size_t most = std::clamp(kStepSeconds / seconds_per_byte(speed), kLeastStepBytes, kMostStepBytes);
   return {std::move(job), &fetch, most};
 }
 
 void Fetcher::finish(const ReadStep& step, double speed, Time now) {
   Fetch& fetch = *step.fetch;
-  running_.erase(fetch.key);
+  running_.erase(as_stored(fetch.key));
   if (!step.failure) {
     disk_.read(step.bytes, fetch.key != last_read_, step.wait_seconds, step.wait_seconds + step.processor_seconds, now);
     if (step.bytes > 0) {
@@ -182,8 +188,9 @@ ReadCosts Fetcher::costs() const {
     };
     const auto& [cold, warm, unknown] = tallies_[n];
     constexpr double kBytes = 4e6;
-    costs.cold[n] = terms(cold.fetches > 0 ? cold : Tally{1, 1, kBytes, kGuessedShareRead * kBytes, kBytes});
-    costs.warm[n] = terms(warm.fetches > 0 ? warm : Tally{1, 0, kBytes, 0, kBytes});
+    const double weighted = kBytes * read_share(n < read_class(0, 0, kFewestBits) ? kEveryBit : kFewestBits);
+    costs.cold[n] = terms(cold.fetches > 0 ? cold : Tally{1, 1, weighted, kGuessedShareRead * weighted, kBytes});
+    costs.warm[n] = terms(warm.fetches > 0 ? warm : Tally{1, 0, weighted, 0, kBytes});
   }
   return costs;
 }

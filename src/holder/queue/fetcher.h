@@ -52,7 +52,9 @@ class Fetcher {
   // The first fetch of those orders that is still to be read, or nothing.
   std::pair<std::shared_ptr<Job>, Fetch*> next_ahead();
 
-  bool can_start(const Fetch& fetch) const { return !fetch.state.is_loaded() && !running_.contains(fetch.key); }
+  bool can_start(const Fetch& fetch) const {
+    return !fetch.state.is_loaded() && !running_.contains(as_stored(fetch.key));
+  }
   // `speed` is the processor's, in effort a second.
   ReadStep start(std::shared_ptr<Job> job, Fetch& fetch, double speed);
   void finish(const ReadStep& step, double speed, Time now);

@@ -13,9 +13,8 @@
 namespace dlvr {
 namespace {
 
-// A folder of version 1 is raised when it is opened, since a program that reads only 1 deletes packs that it does not
-// know.
-constexpr uint32_t kOldestStoreVersion = 1, kStoreVersion = 3;
+// An older folder is raised when it is opened, since an older program may delete packs that it does not know.
+constexpr uint32_t kOldestStoreVersion = 1, kStoreVersion = 4;
 constexpr size_t kWriteStepBytes = 1 << 20;
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kListingName = "listing";

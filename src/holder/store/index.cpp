@@ -125,7 +125,7 @@ std::vector<StoreIndex::Place> StoreIndex::admit_converted(const std::shared_ptr
 }
 
 StoreIndex::Place StoreIndex::choose_twin(const ItemKey& key, Place& listed, Place other) {
-  if (listed.pack->table.tiled || !other.pack->table.tiled) return other;
+  if (listed.pack->table.is_current() || !other.pack->table.is_current()) return other;
   count_bytes(key, static_cast<int64_t>(other.bytes()) - static_cast<int64_t>(listed.bytes()));
   std::swap(listed.pack, other.pack);
   std::swap(listed.slot, other.slot);
@@ -149,12 +149,12 @@ std::map<std::shared_ptr<Pack>, std::vector<ItemKey>> StoreIndex::items_by_pack(
   return packs;
 }
 
-std::vector<std::vector<ItemKey>> StoreIndex::raw_items() const {
+std::vector<std::vector<ItemKey>> StoreIndex::old_items() const {
   const std::lock_guard lock(mutex_);
   std::map<const Pack*, size_t> numbers;
   std::vector<std::vector<ItemKey>> packs;
   for (const auto& [key, place] : index_) {
-    if (place.pack->table.tiled) continue;
+    if (place.pack->table.is_current()) continue;
     if (numbers.try_emplace(place.pack.get(), packs.size()).second) packs.emplace_back();
     packs[numbers[place.pack.get()]].push_back(key);
   }

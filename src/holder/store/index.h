@@ -65,8 +65,8 @@ class StoreIndex {
   std::set<DatasetId> datasets_withheld() const;
   std::vector<std::shared_ptr<Pack>> packs_to_list() const;
   std::map<std::shared_ptr<Pack>, std::vector<ItemKey>> items_by_pack() const;
-  // The listed items that are not tiled, pack by pack.
-  std::vector<std::vector<ItemKey>> raw_items() const;
+  // The listed items in the packs of earlier releases, pack by pack.
+  std::vector<std::vector<ItemKey>> old_items() const;
   StoreUsage usage() const;
 
   void listen(std::function<void(const StoreChange&)> listener);
@@ -80,7 +80,7 @@ class StoreIndex {
 
   // These give the places whose space should be given back.
   [[nodiscard]] std::vector<Place> admit(const std::shared_ptr<Pack>& pack, Time now);
-  // Lists the pack's items in place of their raw twins, and leaves out those that have none.
+  // Lists the pack's items in place of their old twins, and leaves out those that have none.
   [[nodiscard]] std::vector<Place> admit_converted(const std::shared_ptr<Pack>& pack);
   [[nodiscard]] std::vector<Place> remove_if(std::span<const ItemKey> keys,
                                              const std::function<bool(const Place&)>& wanted);
@@ -88,7 +88,7 @@ class StoreIndex {
  private:
   // With the mutex held.
   void count_bytes(const ItemKey& key, int64_t change);
-  // Keeps the tiled one of two copies, or else the listed one. Gives the other.
+  // Keeps the converted one of two copies, or else the listed one. Gives the other.
   Place choose_twin(const ItemKey& key, Place& listed, Place other);
   void unlist(std::map<ItemKey, Place>::iterator found, StoreChange& change);
   void take_withheld(const ItemKey& key, std::vector<Place>& places);

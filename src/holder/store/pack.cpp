@@ -14,8 +14,8 @@ namespace {
 constexpr std::array<char, 4> kMagic{'D', 'L', 'V', 'P'}, kLeavesMagic{'D', 'L', 'V', 'L'};
 constexpr std::string_view kBlocksSuffix = ".blocks", kRegionSuffix = ".region";
 
-// Version 2 adds a region's content, and version 3 has tiles.
-constexpr uint32_t kRawBlocksVersion = 1, kRawRegionVersion = 2, kTiledVersion = 3;
+// Version 2 adds a region's content, version 3 has tiles, and version 4 has their bits in sections.
+constexpr uint32_t kRawBlocksVersion = 1, kRawRegionVersion = 2, kDitheredVersion = 3, kTiledVersion = 4;
 
 struct Head {
   uint64_t checksum = 0;  // Of the rest of the table.
@@ -34,7 +34,7 @@ constexpr size_t size_for(size_t count, bool tiled) { return sizeof(Head) + coun
 // The tree's digest and the boxes follow the items.
 constexpr size_t bytes_of_leaves(size_t count) { return count == 0 ? 0 : sizeof(uint64_t) + count * sizeof(TreeBox); }
 constexpr size_t size_for(const Head& head) {
-  return size_for(head.count, head.version == kTiledVersion) +
+  return size_for(head.count, head.version >= kDitheredVersion) +
          bytes_of_leaves(head.magic == kLeavesMagic ? head.count : 0);
 }
 
@@ -62,7 +62,7 @@ bool makes_sense(const PackTable& table) {
     return false;
   }
   const auto is_leaf = [unsplit = BlockTree(table.geometry)](const TreeBox& box) { return unsplit.can_have(box); };
-  if (!table.leaves.empty() && (table.tree == 0 || !table.tiled || !std::ranges::all_of(table.leaves, is_leaf)))
+  if (!table.leaves.empty() && (table.tree == 0 || !table.is_current() || !std::ranges::all_of(table.leaves, is_leaf)))
     return false;
   const int64_t ids = table.tree == 0 ? table.geometry.block_count() : kMaxBlocksPerTimestep;
   return std::ranges::all_of(table.items, [&](const PackItem& item) {
@@ -95,7 +95,9 @@ uint64_t PackTable::flags_offset() const { return size_for(items.size(), tiled) 
 std::vector<std::byte> encode(const PackTable& table) {
   const uint32_t raw_version = table.items.front().finest == 0 ? kRawBlocksVersion : kRawRegionVersion;
   const Head head{.magic = table.tree == 0 ? kMagic : kLeavesMagic,
-                  .version = table.tiled ? kTiledVersion : raw_version,
+                  .version = table.is_current() ? kTiledVersion
+                             : table.tiled      ? kDitheredVersion
+                                                : raw_version,
                   .dataset = table.of.dataset,
                   .timestep = table.of.timestep,
                   .count = static_cast<uint32_t>(table.items.size()),
@@ -127,7 +129,8 @@ std::optional<PackTable> decode_table(std::span<const std::byte> bytes) {
   PackTable table{{head->dataset, head->timestep},
                   {.shape = head->shape, .block = head->block},
                   {},
-                  head->version == kTiledVersion};
+                  head->version >= kDitheredVersion};
+  table.dithered = head->version == kDitheredVersion;
   table.items.resize(head->count);
   for (size_t n = 0; n < head->count; ++n)
     std::memcpy(static_cast<void*>(&table.items[n]), &bytes[size_for(n, table.tiled)], item_bytes(table.tiled));

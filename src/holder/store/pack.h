@@ -34,7 +34,10 @@ struct PackTable {
   // Of a tree with splits, whose ids do not tell where a block lies: its digest, and each item's box.
   uint64_t tree = 0;
   std::vector<TreeBox> leaves;
+  bool dithered = false;  // Releases 0.3.0 to 0.5.0 had another code for tiles.
 
+  // If not, it is to be converted, and until then is read a whole level at a time.
+  bool is_current() const { return tiled && !dithered; }
   bool is_cut_from(const BlockTree& other) const {
     return geometry.shape == other.geometry().shape && geometry.block == other.geometry().block &&
            tree == other.digest();

@@ -115,22 +115,35 @@ class Scrub {
 
 }  // namespace
 
-Async<> convert_raw_packs(StorageWorkers& workers) {
+Async<> convert_old_packs(StorageWorkers& workers, NewBlockRoom& memory) {
   constexpr Duration kRetryAfter = std::chrono::minutes(1);
+  constexpr size_t kPeakOverStoredBytes = 4;
   while (true) {
-    std::vector<std::vector<ItemKey>> packs = workers.store.raw_items();
+    std::vector<std::vector<ItemKey>> packs = workers.store.old_items();
     if (packs.empty()) co_return;
-    spdlog::info("converting {} packs to tiles", packs.size());
+    spdlog::info("converting {} packs of an earlier release", packs.size());
     std::ranges::stable_sort(packs, std::ranges::greater(), [](const auto& keys) { return keys.front().finest; });
     for (const std::vector<ItemKey>& keys : packs) {
       const auto convert = [&] {
         try {
           workers.store.convert(keys, workers.pace);
+          return false;
         } catch (const Fault& fault) {
           spdlog::warn("could not convert a pack yet: {}", fault.what());
+          return fault.reason == "disk_full";
         }
       };
-      co_await workers.write(convert);
+      bool is_full = false;
+      {
+        size_t bytes = 0;
+        for (const ItemKey& key : keys)
+          bytes += kPeakOverStoredBytes * workers.store.bytes_of(key, key.finest, kCoarsest);
+        const auto room = co_await memory.take(bytes);
+        const auto excess = co_await memory.take_excess(bytes);
+        is_full = co_await workers.write(convert);
+      }
+      // Only a pack that has been coded anew shows whether it fits.
+      if (is_full) co_await sleep_for(kRetryAfter);
     }
     co_await sleep_for(kRetryAfter);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "holder/store/disk_watch.h"
+#include "holder/store/new_block_room.h"
 #include "holder/store/workers.h"
 
 namespace dlvr {
@@ -13,7 +14,7 @@ Async<> scrub_forever(StorageWorkers& workers, const DiskWatch& watch, Duration 
 Async<> settle_doubts_forever(StorageWorkers& workers, const DiskWatch& watch, Duration scrub_period);
 
 // Stores as tiles what an earlier release stored as floats, the pack with the coarsest levels first.
-Async<> convert_raw_packs(StorageWorkers& workers);
+Async<> convert_old_packs(StorageWorkers& workers, NewBlockRoom& memory);
 
 // Keeps the listing so nearly complete that a start seeks for only a few seconds.
 Async<> update_listing_forever(StorageWorkers& workers);

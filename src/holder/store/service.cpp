@@ -81,7 +81,7 @@ class StorageService::Parts {
     add_metrics();
     spawn(node.loop(), workers_.trim_heaps_forever());
     spawn(node.loop(), update_listing_forever(workers_));
-    spawn(node.loop(), convert_raw_packs(workers_));
+    spawn(node.loop(), convert_old_packs(workers_, copies_));
     const Duration scrub_period = from_seconds(node.config().policy.scrub_period_s);
     spawn(node.loop(), scrub_forever(workers_, watch_, scrub_period));
     spawn(node.loop(), settle_doubts_forever(workers_, watch_, scrub_period));

@@ -22,7 +22,14 @@ constexpr double kShareKeptForBlocks = 0.1;
 
 uint64_t minus_or_zero(uint64_t from, uint64_t amount) { return from - std::min(from, amount); }
 
-// Once the result has been decoded and found to match the checksum, so that no fault of the coder can lose voxels.
+// Throws unless the level decodes to floats with its checksum, so that no fault of the coder can lose voxels.
+void check_decoding(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded) {
+  std::vector<float> values;
+  reserve_huge(values, box.count());
+  values.resize(box.count());
+  decode_level(box, raw_checksum, coded, values);
+}
+
 std::span<const std::byte> encode_checked(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> floats,
                                           std::string& coded) {
   std::vector<float> values;
@@ -30,9 +37,8 @@ std::span<const std::byte> encode_checked(const IndexBox& box, uint64_t raw_chec
   values.resize(box.count());
   DLVR_CHECK(floats.size() == sizeof(float) * values.size());
   std::memcpy(values.data(), floats.data(), floats.size());
-  encode_level(box, values, coded);
-  std::ranges::fill(values, 0);
-  decode_level(box, raw_checksum, std::as_bytes(std::span(coded)), values);
+  encode_level(box, values, coded, [&] { values = std::vector<float>(); });
+  check_decoding(box, raw_checksum, std::as_bytes(std::span(coded)));
   return std::as_bytes(std::span(coded));
 }
 
@@ -143,27 +149,35 @@ void Store::put(const TimestepKey& of, const BlockTree& tree, std::span<const Ne
   }
 }
 
-// It does not count against the store's limit, since it frees more than it takes.
+// Only what the new pack has more than the old one counts against the store's limit.
 void Store::convert(std::span<const ItemKey> keys, const Pace& pace) {
   PackContents pack;
+  uint64_t old_bytes = 0;
   for (const ItemKey& key : keys) {
     const std::optional<Place> place = index_.find(key);
-    std::string floats;
-    if (!place || place->pack->table.tiled) continue;
-    reserve_huge(floats, place->bytes());
-    if (!append(key, key.finest, kCoarsest, floats)) continue;
-    pace();
+    if (!place || place->pack->table.is_current()) continue;
+    std::string& coded = pack.coded.emplace_back();
+    const std::optional<PackItem> recoded = append_coded(key, key.finest, kCoarsest, coded);
+    if (!recoded) continue;
     pack.table.of = key.of;
     pack.table.geometry = place->pack->table.geometry;
-    auto rest = std::as_bytes(std::span(floats));
-    NewItem item{place->item()};
+    auto rest = std::as_bytes(std::span(coded));
+    NewItem item{.item = place->item(), .coded = true};
     for (Level level = key.finest; level < kLevels; ++level) {
-      item.levels[level] = rest.first(place->box(level).count() * sizeof(float));
+      pace();
+      item.levels[level] = rest.first(recoded->coded_bytes[level]);
       rest = rest.subspan(item.levels[level].size());
+      check_decoding(place->box(level), item.item.checksums[level], item.levels[level]);
     }
     pack.add(item, pace);
+    old_bytes += place->bytes();
   }
   if (pack.table.items.empty()) return;
+  const uint64_t growth = minus_or_zero(pack.bytes, old_bytes);
+  const bool for_region = pack.table.items.front().finest > 0;
+  if (growth > 0 && !for_region) evict_regions_for(growth);
+  reserve(growth, false);
+  const std::shared_ptr<void> unreserve(nullptr, [&](void*) { reserved_bytes_ -= growth; });
   if (pack.bytes > on_disk([&] { return folder_.free_bytes(); })) throw disk_full();
   release(index_.admit_converted(on_disk([&] { return folder_.write(std::move(pack.table), pack.voxels, pace); })));
 }

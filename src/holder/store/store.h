@@ -73,7 +73,7 @@ class Store {
   Voxels read(const ItemKey& key, Level level);
   // The part of the level that lies in `box`, from only the tiles that it meets. The whole level if it lacks some.
   Voxels read(const ItemKey& key, Level level, const IndexBox& box);
-  // The level's index. A small level, or one that is not yet tiled, comes with all its tiles.
+  // The level's index. A small level, or one that is not yet converted, comes with all its tiles.
   TileSet open_tiles(const ItemKey& key, Level level);
   // Adds at least these of the pieces that `tiles` lacks. Its index may then be another.
   void read_tiles(const ItemKey& key, Level level, std::span<const TilePiece> pieces, TileSet& tiles);
@@ -110,9 +110,9 @@ class Store {
   // Whether the latest put that got as far as the disk met an error there.
   bool refuses_writes() const { return refuses_writes_; }
 
-  // The items that an earlier release stored as floats, pack by pack.
-  std::vector<std::vector<ItemKey>> raw_items() const { return index_.raw_items(); }
-  // Stores one such pack's items as tiles. Each has a whole, synced copy at every moment. Throws as put() does.
+  // The items that an earlier release stored, pack by pack.
+  std::vector<std::vector<ItemKey>> old_items() const { return index_.old_items(); }
+  // Stores one such pack's items in today's code. Each has a whole, synced copy at every moment. Throws as put() does.
   void convert(std::span<const ItemKey> keys, const Pace& pace);
 
   // Writes the listing anew if a start would otherwise have to open at least so many packs. Throws as put() does.

@@ -59,7 +59,7 @@ inline std::vector<BlockKey> write_raw_pack(Disk& disk, const std::vector<BlockI
 }
 
 inline void convert_all(Store& store, const Pace& pace = [] {}) {
-  for (const std::vector<ItemKey>& keys : store.raw_items()) store.convert(keys, pace);
+  for (const std::vector<ItemKey>& keys : store.old_items()) store.convert(keys, pace);
 }
 
 class StoreTest : public testing::Test {

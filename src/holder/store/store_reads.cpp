@@ -8,6 +8,7 @@
 #include "common/base/huge_pages.h"
 #include "common/tiles/coded_level.h"
 #include "holder/store/disk_faults.h"
+#include "holder/store/dithered_level.h"
 #include "holder/store/store.h"
 
 namespace dlvr {
@@ -16,7 +17,7 @@ namespace {
 constexpr int kFailedVerificationsToUnlist = 3;
 
 // A level up to this size is read whole, with its index: a second call would cost more than it saves.
-constexpr size_t kSmallLevelBytes = 128 << 10;
+constexpr size_t kSmallLevelBytes = 32 << 10;
 
 // Pieces this close are read in one call, up to a length that stays in a core's own cache.
 constexpr size_t kBridgedGapBytes = 32 << 10, kLongestRunBytes = 512 << 10;
@@ -104,16 +105,17 @@ bool Store::read_floats(const Place& place, File& file, Level level, std::span<f
     return read_bytes(place, file, level, 0, std::as_writable_bytes(values)) && checksum(std::as_bytes(values)) == sum;
   std::string coded;
   const std::span<std::byte> bytes = grow(coded, place.bytes(level));
-  return read_bytes(place, file, level, 0, bytes) &&
-         passes([&] { decode_level(place.box(level), sum, bytes, values); });
+  if (!read_bytes(place, file, level, 0, bytes)) return false;
+  if (place.pack->table.dithered) return decode_dithered_level(place.box(level), sum, bytes, values);
+  return passes([&] { decode_level(place.box(level), sum, bytes, values); });
 }
 
 // Appends nothing unless it succeeds.
 bool Store::read_coded(const Place& place, File& file, Level level, std::string& bytes) {
-  if (!place.pack->table.tiled) {
+  if (!place.pack->table.is_current()) {
     Voxels voxels = blank(level, place.box(level));
     if (!read_floats(place, file, level, voxels.values)) return false;
-    encode_level(voxels.box, voxels.values, bytes);
+    encode_level(voxels.box, voxels.values, bytes, [&] { voxels.values = std::vector<float>(); });
     return true;
   }
   size_t size = bytes.size();
@@ -165,7 +167,7 @@ TileSet Store::open_tiles(const ItemKey& key, Level level) {
     const IndexBox box = place.box(level);
     const uint64_t sum = place.item().checksums[level];
     std::string bytes;
-    if (!place.pack->table.tiled)
+    if (!place.pack->table.is_current())
       return read_coded(place, file, level, bytes) && passes([&] { tiles.emplace(box, sum, std::move(bytes)); });
     const bool is_small = place.bytes(level) <= kSmallLevelBytes;
     const std::span<std::byte> front = grow(bytes, is_small ? place.bytes(level) : TileIndex::bytes_for(box));
@@ -180,7 +182,7 @@ TileSet Store::open_tiles(const ItemKey& key, Level level) {
 void Store::read_tiles(const ItemKey& key, Level level, std::span<const TilePiece> pieces, TileSet& tiles) {
   if (pieces.empty()) return;
   read_copy(key, level, [&](const Place& place, File& file) {
-    return (place.pack->table.tiled && read_pieces(place, file, level, pieces, tiles)) ||
+    return (place.pack->table.is_current() && read_pieces(place, file, level, pieces, tiles)) ||
            read_all_tiles(place, file, level, tiles);
   });
 }
@@ -207,7 +209,7 @@ void Store::scan_tiles(const ItemKey& key, Level level, const TileSelection& wan
     return true;
   };
   read_copy(key, level, [&](const Place& place, File& file) {
-    return (place.pack->table.tiled && scan(place, file)) || read_all_tiles(place, file, level, tiles);
+    return (place.pack->table.is_current() && scan(place, file)) || read_all_tiles(place, file, level, tiles);
   });
 }
 
@@ -266,7 +268,7 @@ bool Store::has_whole_levels(const Place& place, File& file) {
   bool whole = true;
   for (Level level = place.item().finest; whole && level < kLevels; ++level) {
     std::string bytes;
-    std::vector<float> values(place.pack->table.tiled ? 0 : place.box(level).count());
+    std::vector<float> values(place.pack->table.is_current() ? 0 : place.box(level).count());
     whole = values.empty() ? read_coded(place, file, level, bytes) : read_floats(place, file, level, values);
   }
   return whole;

@@ -68,7 +68,7 @@ TEST_F(RealDiskTest, AReadThatAConversionOvertakesFindsTheNewCopy) {
     std::ranges::copy(write_raw_pack(*disk, {block, block + 1}), std::back_inserter(keys));
   Store old(disk, 0);
   const std::jthread converter([&] { convert_all(old); });
-  for (auto packs = old.raw_items(); !packs.empty(); packs = old.raw_items()) expect_whole(old, packs[0][0].as_block());
+  for (auto packs = old.old_items(); !packs.empty(); packs = old.old_items()) expect_whole(old, packs[0][0].as_block());
   EXPECT_EQ(old.blocks(), keys);
   EXPECT_EQ(old.usage().damaged_copies, 0);
 }

@@ -22,7 +22,8 @@ struct SimDisk::Tiles {
 // What the cache holds was read for other views, so it has a task's tiles by chance.
 FetchState SimDisk::look_up(const Job& job, Fetch& fetch) const {
   const double need = fetch.is_large() && !job.is_prefetch ? need_(job, fetch.key) : 1;
-  const double whole = (fetch.is_large() ? kShareOfLarge : kShareOfSmall) * fetch.brick_bytes;
+  const double whole =
+      (fetch.is_large() ? kShareOfLarge : kShareOfSmall) * read_share(fetch.key.bits) * fetch.brick_bytes;
   const std::optional<Loaded> cached = cache_.find(fetch.key, BrickForm::coded);
   const size_t held = cached ? cached->bytes : 0;
   const Tiles tiles{held, static_cast<size_t>(need * std::max(std::floor(whole) - held, 0.0)),
