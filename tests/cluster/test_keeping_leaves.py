@@ -2,12 +2,14 @@
 
 import pytest
 
-from catalog_records import SUMMARIES, lose_catalog, records
-from harness import wait_for
+from catalog_records import HOMES, SUMMARIES, lose_catalog, records
+from harness import etcdctl, wait_for
 from leaves import Leaves, towards_the_corner
-from test_drain import start_from
-from test_forgetful_catalog import put_images_back, take_images
+from test_drain import retire, start_from
+from test_forgetful_catalog import only_these_run, pass_images_off_as_a_power_cut, put_images_back, take_images
 from test_recovery import await_recovery, datasets_of
+from test_rival_evidence import lose_catalog_with_all_holders_up
+from test_unheard_holders import NO_REPAIR
 from uploads import block_bytes_on
 
 
@@ -86,13 +88,13 @@ def test_a_tree_alone_shows_that_the_catalog_has_gone_back(start_cluster):
 
 def test_trees_follow_repair_and_drains_to_holders_that_never_had_them(start_cluster):
     cluster = start_cluster("--set", "repair_grace_s=1", holders=3)
-    steps, first = load_run(cluster), cluster.holders
+    steps = load_run(cluster)
     cluster.up("--holders", 6)
+    first = cluster.holders[:3]
     first[0].wipe()
     steps[0].wait_until_whole()
     for holder in first[1:]:
-        cluster.run("drain", holder.id)
-        holder.wipe()
+        retire(cluster, holder)
     first[0].restart()
     lose_catalog(cluster)
     cluster.run("recover", "--write-off", ",".join(holder.id for holder in first[1:]), check=False)
@@ -123,4 +125,54 @@ def test_leaves_wait_for_a_tree_that_no_holder_can_read(start_cluster):
     path, sound = notes.popitem()
     path.write_bytes(sound)
     await_recovery(cluster)
+    mesh.assert_reads_back()
+
+
+def test_leaves_that_are_on_no_record_are_handed_on(start_cluster):
+    cluster = start_cluster(*NO_REPAIR, holders=3)
+    Leaves(cluster, towards_the_corner(4)).create().put_all()
+    one_copy = block_bytes_on(cluster.holders[1])
+    cluster.up("--holders", 5)
+    cluster.gateways[0].kill()
+    (page,) = (key for key in records(cluster.catalog[0], HOMES) if not key.endswith("/"))
+    wait_for(lambda: etcdctl(cluster.catalog[0], "del", page).returncode == 0, "the record to go")
+    cluster.holders[0].wipe()  # No recovery takes two copies without a receipt by itself.
+    for receipts in cluster.dir.glob("data/*/*.receipts"):
+        receipts.unlink()
+    for node in cluster.holders[0], cluster.gateways[0]:
+        node.restart()
+    cluster.wait_until_serving()
+    retire(cluster, cluster.holders[1])
+    assert sum(block_bytes_on(holder) for holder in cluster.holders if holder.running) == 2 * one_copy
+
+
+def test_rival_trees_are_kept_until_the_admin_chooses(start_cluster):
+    cluster = start_cluster(*NO_REPAIR)
+    early, late = Leaves(cluster, towards_the_corner(3)).create(), Leaves(cluster, towards_the_corner(1), seed=2)
+    take_images(cluster)
+    only_these_run(cluster, cluster.holders[:3])
+    early.put_all()
+    pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
+    late.put_all()
+
+    assert "rival trees" in lose_catalog_with_all_holders_up(cluster)
+    assert late.get_tree().status == 409
+    cluster.run("recover", "--prefer", cluster.holders[0].id, check=False)
+    early.assert_reads_back()
+    assert all(map(block_bytes_on, cluster.holders[3:]))
+
+
+def test_leaves_with_no_description_come_back_as_a_refined_dataset(start_cluster):
+    cluster = start_cluster(holders=3)
+    mesh = Leaves(cluster, towards_the_corner(2)).create().put_all()
+    dataset_id = datasets_of(cluster)["mesh"]["id"]
+    for node in cluster.gateways + cluster.holders:
+        node.kill()
+    for note in cluster.dir.glob("data/*/*.dataset"):
+        note.unlink()
+    lose_catalog(cluster, restart_holders=True)
+    cluster.run(
+        "recover", "--describe", dataset_id, "--name", "mesh", "--origin", "0,0,0", "--spacing", "1,1,1", check=False
+    )
+    assert datasets_of(cluster)["mesh"]["refined"]
     mesh.assert_reads_back()

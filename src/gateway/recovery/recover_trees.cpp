@@ -71,7 +71,7 @@ class TreeRecovery {
     const HoldersByDigest all = candidates();
     if (all.size() > 1) note_rivals(all);
     if (all.size() != 1) co_return;
-    const std::optional<BlockTree> tree = co_await read(all.begin()->first);
+    const std::optional<BlockTree> tree = co_await read(all.begin()->first, all.begin()->second);
     if (!tree) {
       survey_.unreadable.insert(all.begin()->second.begin(), all.begin()->second.end());
       co_return warn("its tree could not be read on any holder");
@@ -98,12 +98,14 @@ class TreeRecovery {
                     fmt::join(sides, " and on ")));
   }
 
-  Async<std::optional<BlockTree>> read(uint64_t digest) {
+  Async<std::optional<BlockTree>> read(uint64_t digest, std::vector<HolderId> claimants) {
     const Geometry& geometry = dataset_->description.geometry;
     if (digest == 0) co_return BlockTree(geometry);
     wire::ReadTree question;
     *question.mutable_key() = to_wire(TreeKey{key_, digest});
-    const std::vector<HolderId> holders = survey_.trees[{key_, digest}];
+    std::set<HolderId> holders(claimants.begin(), claimants.end());
+    if (const auto noted = survey_.trees.find({key_, digest}); noted != survey_.trees.end())
+      holders.insert(noted->second.begin(), noted->second.end());
     for (const HolderId holder : holders) {
       try {
         const auto reply = co_await context_.roster.fetch<wire::TreeNote>(holder, question, kCallTimeout);

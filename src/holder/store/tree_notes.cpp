@@ -35,7 +35,9 @@ std::vector<TreeKey> TreeNotes::list() const {
 
 std::optional<wire::TreeNote> TreeNotes::load(const TreeKey& key) {
   wire::TreeNote note;
-  if (read_note(disk_, name_of(key), note) && TreeKey{from_wire(note.of()), BlockTree::digest_of(note.splits())} == key)
+  const NoteState state = load_note(disk_, name_of(key), note);
+  if (state == NoteState::unreadable) return std::nullopt;
+  if (state == NoteState::sound && TreeKey{from_wire(note.of()), BlockTree::digest_of(note.splits())} == key)
     return note;
   const std::lock_guard lock(keys_mutex_);
   unlisted_.insert(keys_.extract(key));

@@ -20,7 +20,8 @@ class TreeNotes {
   // Returns once a good note is synced. `splits` is BlockTree::packed(). Throws a Fault, "disk_failed".
   void keep(const TimestepKey& of, std::string_view splits);
 
-  // Nothing unless it has a good note. It then no longer lists one, so that a gateway sends it again.
+  // Nothing unless it has a good note. One that is damaged or gone is then no longer listed, so that a gateway sends it
+  // again.
   std::optional<wire::TreeNote> read(const TreeKey& key);
 
   void drop(DatasetId dataset);
