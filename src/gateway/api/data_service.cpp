@@ -347,12 +347,13 @@ Async<Freshness> DataService::try_catch_up(std::optional<FrameLimit> frame) {
   return catalog.try_catch_up(std::min<Duration>(kPlacesPatience, std::chrono::milliseconds(frame->limit_ms) / 10));
 }
 
-void DataService::require_combinable(DatasetId one, DatasetId other, uint32_t timestep) const {
+void DataService::require_combinable(const TimestepFacts& one, const TimestepFacts& other) const {
   const Directory& directory = parts_->context.catalog.directory();
-  const DatasetPtr first = directory.find(one), second = directory.find(other);
+  const DatasetPtr first = directory.find(one.key.dataset), second = directory.find(other.key.dataset);
   if (!first || !second)
     throw Fault(FaultKind::not_found, "no_such_dataset", "a dataset has been deleted in the meantime");
-  dlvr::require_combinable({&first->description, &second->description}, std::array{timestep});
+  dlvr::require_combinable({&first->description, &second->description}, std::array{one.key.timestep});
+  require_same_leaves(first->description, one.tree, second->description, other.tree, one.key.timestep);
 }
 
 AwaitedSummaries DataService::fetch_summaries(const std::string& name, std::optional<uint32_t> timestep) {

@@ -92,7 +92,7 @@ class DataService {
   // A frame gives the catalog only a small share of its limit for this.
   Async<Freshness> try_catch_up(std::optional<FrameLimit> frame);
   // From memory. See common/protocol/combining.h.
-  void require_combinable(DatasetId one, DatasetId other, uint32_t timestep) const;
+  void require_combinable(const TimestepFacts& one, const TimestepFacts& other) const;
   // What is still to come from the catalog of that timestep's summaries. It sends for them.
   AwaitedSummaries fetch_summaries(const std::string& dataset, std::optional<uint32_t> timestep);
 

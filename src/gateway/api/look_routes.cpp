@@ -70,7 +70,7 @@ Async<Answer> resolve_for_timesteps(Call& call, Json request) {
     const ReadyTimestep ready = co_await call.api.data.ready_timestep(dataset, timestep);
     co_await add_values(call, ready, together);
     if (colours) {
-      const ReadyTimestep second = co_await call.api.resolver.colours_for(ready.facts->key, *colours);
+      const ReadyTimestep second = co_await call.api.resolver.colours_for(ready.facts, *colours);
       co_await add_values(call, second, colours_together);
     }
     geometry = ready.facts->geometry;

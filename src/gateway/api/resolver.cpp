@@ -76,10 +76,7 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
     if (first_ready == Freshness::current) ready = co_await data_.ready_timestep(request.dataset, std::nullopt, frame);
   }
   if (request.colours) {
-    ReadyTimestep colours = co_await colours_for(ready.facts->key, *request.colours, frame);
-    if (colours.facts->tree != ready.facts->tree)
-      throw Fault(FaultKind::conflict, "other_tree",
-                  "colour_by: the two datasets have different trees at this timestep");
+    ReadyTimestep colours = co_await colours_for(ready.facts, *request.colours, frame);
     ready.colours = std::make_shared<const ReadyTimestep>(std::move(colours));
   }
   if (!request.expansion) {
@@ -110,10 +107,11 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
   co_return ResolvedRequest{std::move(*request.expansion), std::move(ready)};
 }
 
-Async<ReadyTimestep> Resolver::colours_for(TimestepKey key, std::string colours, std::optional<FrameLimit> frame) {
+Async<ReadyTimestep> Resolver::colours_for(std::shared_ptr<const TimestepFacts> first, std::string colours,
+                                           std::optional<FrameLimit> frame) {
   try {
-    ReadyTimestep ready = co_await data_.ready_timestep(colours, key.timestep, frame);
-    data_.require_combinable(key.dataset, ready.facts->key.dataset, key.timestep);
+    ReadyTimestep ready = co_await data_.ready_timestep(colours, first->key.timestep, frame);
+    data_.require_combinable(*first, *ready.facts);
     co_return ready;
   } catch (const Fault& fault) {
     if (fault.kind == FaultKind::unavailable) throw;

@@ -49,7 +49,7 @@ class Resolver {
                                  std::optional<FrameArrival> arrival = std::nullopt);
 
   // The same timestep of the dataset that it is to be coloured by. Throws likewise.
-  Async<ReadyTimestep> colours_for(TimestepKey key, std::string colours,
+  Async<ReadyTimestep> colours_for(std::shared_ptr<const TimestepFacts> first, std::string colours,
                                    std::optional<FrameLimit> frame = std::nullopt);
 
   // Null if the deadline passes first. The counting goes on.
