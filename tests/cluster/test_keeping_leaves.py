@@ -154,12 +154,13 @@ def test_rival_trees_are_kept_until_the_admin_chooses(start_cluster):
     early.put_all()
     pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
     late.put_all()
+    packs = list(cluster.dir.glob("data/*/*.blocks"))
 
     assert "rival trees" in lose_catalog_with_all_holders_up(cluster)
     assert late.get_tree().status == 409
     cluster.run("recover", "--prefer", cluster.holders[0].id, check=False)
     early.assert_reads_back()
-    assert all(map(block_bytes_on, cluster.holders[3:]))
+    assert all(pack.exists() for pack in packs)
 
 
 def test_leaves_with_no_description_come_back_as_a_refined_dataset(start_cluster):
