@@ -39,11 +39,14 @@ CutChoice BitOptions::choose(const RankedView& ranked_view, const Rates& rates, 
   if (options_.front().bits == kEveryBit) return choose_cuts(ranked_view, rates, terms);
   CutChoice best{.loss = HUGE_VAL};
   CutTerms own = terms;
+  // Bits that cannot be seen are never worth paying for, even if they seem to cost nothing: holders that have been
+  // reading from the system's cache know nothing of their disks.
+  const bool pays = std::ranges::max(terms.tariff.price) > 0;
   // From the most bits down, so that all are taken where they cost nothing, and large errors are never looked at.
   for (size_t n = options_.size(); n-- > 0;) {
     const auto [bits, error] = options_[n];
     if (terms.tariff.harm(error) > best.loss) break;
-    if (bits > terms.most_bits && n > 0) continue;
+    if (n > 0 && (bits > terms.most_bits || (pays && options_[n - 1].error <= kNegligibleError))) continue;
     if (bits < kEveryBit) own.reads = terms.rounded_reads.at(n);
     for (RayGrid grid = 0; grid < kRayGrids; ++grid) own.risk[grid] = terms.risk[grid] + error;
     CutChoice other = choose_cuts(ranked_view, rates, own);

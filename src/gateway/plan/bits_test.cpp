@@ -34,7 +34,7 @@ TEST(BitOptions, NeitherASketchNorALatePassTakesBitsThatWouldSpoilIt) {
 }
 
 // 64 blocks of 64 MB on nine holders, with two seconds to spare.
-Cuts plan_with(const BitOptions& options, float disk_s_per_byte) {
+Cuts plan_with(const BitOptions& options, float disk_s_per_byte, double price = 0) {
   const ReadyTimestep timestep = test_timestep(256);
   const RankedView ranked_view = test_ranked_view(timestep);
   FleetModel fleet;
@@ -42,7 +42,7 @@ Cuts plan_with(const BitOptions& options, float disk_s_per_byte) {
   HolderLoad load{.speed = 1e9, .usual_speed = 1e9};
   load.reads.cold.fill({disk_s_per_byte, 0, 1});
   for (HolderId id = 0; id < kTestHolders; ++id) fleet.note_load(id, load, kTestStart);
-  const Tariff tariff{.room = {2, 2, 2, 2}, .favour = 2.5};
+  const Tariff tariff{.price = {price}, .room = {2, 2, 2, 2}, .favour = 2.5};
   return Planner(ranked_view, timestep, fleet, {}, options).best_cuts(tariff);
 }
 
@@ -55,7 +55,11 @@ TEST(BitOptions, SlowDisksCostBitsBeforeLevels) {
   EXPECT_GE(plan_with(BitOptions(kNarrow), 5e-9F).bits, 12);
 }
 
-TEST(BitOptions, FastDisksGiveEveryBit) { EXPECT_EQ(plan_with(BitOptions(kUsual), 1e-10F).bits, kEveryBit); }
+TEST(BitOptions, FastDisksGiveEveryBitButOnlyToAPassThatIsFree) {
+  EXPECT_EQ(plan_with(BitOptions(kUsual), 1e-10F).bits, kEveryBit);
+  EXPECT_EQ(plan_with(BitOptions(kUsual), 0, 1e-9).bits, 6);
+  EXPECT_EQ(plan_with(BitOptions(BitErrors{9e3, 900, 90, 9, 1, 0}), 0, 1e-9).bits, kEveryBit);
+}
 
 }  // namespace
 }  // namespace dlvr
