@@ -124,7 +124,7 @@ Dataset UploadOptions::describe(Dataset found, size_t count) const {
   Geometry& geometry = found.geometry;
   found.name = name_;
   found.beside = beside_;
-  geometry.block = block_.value_or(usual_block(geometry));
+  geometry.block = block_.value_or(found.refined ? geometry.block : usual_block(geometry));
   if (!origin_.empty()) geometry.origin = {{origin_[0], origin_[1], origin_[2]}};
   if (!spacing_.empty()) geometry.spacing = {{spacing_[0], spacing_[1], spacing_[2]}};
   found.periodic = periodic_.value_or(found.periodic);
@@ -152,7 +152,7 @@ Dataset UploadOptions::describe(Dataset found, size_t count) const {
 Json UploadOptions::description_for(const Dataset& dataset, const std::vector<std::string>& known) const {
   Json json = to_json(dataset);
   if (beside_.empty()) return json;
-  if (!block_) json.erase("block");
+  if (!block_ && !dataset.refined) json.erase("block");
   if (origin_.empty() && std::ranges::count(known, "origin") == 0) json.erase("origin");
   if (spacing_.empty() && std::ranges::count(known, "spacing") == 0) json.erase("spacing");
   if (dataset.length_units.empty()) json.erase("length_units");
@@ -176,7 +176,8 @@ Json UploadOptions::appendix_for(const Dataset& appended, std::vector<std::strin
     throw Fault(FaultKind::bad_input, "bad_timesteps",
                 "give each appended file's --time, or in a dataset without times --first-timestep");
   }
-  if (block_) known.emplace_back("block");
+  if (block_ || appended.refined) known.emplace_back("block");
+  if (appended.refined) known.emplace_back("refined");
   if (!beside_.empty()) known.emplace_back("beside");
   if (!appended.periodic.empty()) known.emplace_back("periodic");
   if (field_) known.emplace_back("field");
@@ -206,6 +207,11 @@ void UploadOptions::upload(const Dataset& found, size_t count,
     gateway.find_or_create_dataset(appendix, description);
   } else {
     gateway.create_dataset(description);
+  }
+
+  if (gateway.dataset().refined && !found.refined) {
+    throw Fault(FaultKind::conflict, "dataset_exists",
+                fmt::format("'{}' is refined, and this volume is not. Load it as a dataset of its own.", name_));
   }
 
   ProgressLine line(gateway.dataset().geometry);

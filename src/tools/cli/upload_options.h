@@ -33,6 +33,7 @@ class UploadOptions {
   void add_to(CLI::App& command);
 
   unsigned threads() const { return threads_; }
+  std::optional<int> block() const { return block_; }
 
   // Only for a source whose timesteps do not depend on their numbers.
   void allow_appending(CLI::App& command);
@@ -45,6 +46,7 @@ class UploadOptions {
 
   // Creates the dataset, and saves `count` timesteps. `open` gives them, counted
   // from 0. `found` is what the source says of itself, which options override.
+  // If it is refined, its block is the default, and each source has a tree for the block that results.
   // With --append, the dataset must agree with the options, and with those keys of `found` that are `known`.
   // A source that says how it takes its `axes` has all that was understood of it shown first, and each timestep's
   // shares of zeros and of no data.

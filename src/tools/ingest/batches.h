@@ -6,21 +6,22 @@
 #include <vector>
 
 #include "common/base/share.h"
-#include "common/volume/geometry.h"
+#include "common/volume/block_tree.h"
 
 namespace dlvr {
 
-// The shares are runs of whole placement cubes, of nearly equal length, and cover every block once.
-std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, JobShare share);
+// The shares are runs of whole placement cubes, or of leaves. They are of nearly equal length, and cover every block
+// once.
+std::vector<BlockId> blocks_of_share(const BlockTree& tree, int cube_edge, JobShare share);
 
-// Neighbouring blocks that are read from the source as one box, since their margins overlap.
+// Neighbouring blocks of one tier that are read from the source as one box, since their margins overlap.
 using Clump = std::vector<BlockId>;
 
 // In the order of their first blocks.
-std::vector<Clump> clump(const Geometry& geometry, std::span<const BlockId> blocks);
+std::vector<Clump> clump(const BlockTree& tree, std::span<const BlockId> blocks);
 
-// The voxels that the levels of these blocks are made from.
-IndexBox upload_box(const Geometry& geometry, std::span<const BlockId> blocks);
+// The voxels that the levels of these blocks are made from, in their tier.
+IndexBox upload_box(const BlockTree& tree, std::span<const BlockId> blocks);
 
 struct Destination {
   BlockId block = 0;
@@ -37,6 +38,6 @@ struct UploadBatch {
 };
 
 // In roughly the order of the file, so that a reader's caches stay useful.
-std::vector<UploadBatch> make_batches(const Geometry& geometry, std::span<const Destination> destinations);
+std::vector<UploadBatch> make_batches(const BlockTree& tree, std::span<const Destination> destinations);
 
 }  // namespace dlvr

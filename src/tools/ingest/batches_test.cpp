@@ -3,10 +3,12 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "common/protocol/copy.h"
 #include "tools/ingest/packing.h"
+#include "tools/source/refined_volume.h"
 #include "tools/source/synthetic.h"
 
 namespace dlvr {
@@ -48,6 +50,32 @@ TEST(Batches, CarryEveryBlockOnceToItsOwnReplicasWithTheBytesOfASingleUpload) {
     }
   }
   EXPECT_EQ(seen.size(), kGeometry.block_count());
+}
+
+TEST(Batches, OfLeavesGiveEachItsOwnTiersMargin) {
+  const Geometry geometry{.shape = {40, 16, 16}, .block = 16};
+  const std::string split = "1" + ("0001" + std::string(8, '0') + "0000") + "0" + "10000";
+  const BlockTree tree = BlockTree::parse(geometry, split);
+  const auto read_leaf = [](BlockId id, const LeafTree& /*tree*/, std::span<float> values) {
+    std::iota(values.begin(), values.end(), static_cast<float>(id));
+  };
+  const RefinedVolume volume(LeafTree(geometry, split), read_leaf, 1e8);
+
+  std::set<BlockId> seen;
+  for (int index = 0; index < 3; ++index) {
+    std::vector<Destination> destinations;
+    for (const BlockId block : blocks_of_share(tree, 2, {index, 3})) destinations.push_back({block, {0, 1, 2}});
+    EXPECT_NEAR(destinations.size(), tree.leaf_count() / 3.0, 1);
+    for (const UploadBatch& batch : make_batches(tree, destinations)) {
+      for (const PackedBlock& record : pack_batch(volume, {}, tree, batch).blocks) {
+        const TreeBox leaf = tree.leaf(record.block);
+        const Voxels upload = read_voxels(volume, tree.voxels_of(leaf, 0, kUploadMargin), leaf.tier);
+        EXPECT_EQ(record.fingerprint, fingerprint_block(tree, record.block, upload.box, upload.values));
+        EXPECT_TRUE(seen.insert(record.block).second);
+      }
+    }
+  }
+  EXPECT_EQ(seen.size(), tree.leaf_count());
 }
 
 TEST(Batches, OfTinyBlocksStayWithinWhatAHolderTakes) {

@@ -26,7 +26,7 @@ unsigned threads_to_compare(const Geometry& geometry, const WriterLimits& limits
 }  // namespace
 
 std::vector<bool>& Comparer::alike(uint32_t timestep) {
-  return alike_.try_emplace(timestep, geometry().block_count()).first->second;
+  return alike_.try_emplace(timestep, tree_.leaf_count()).first->second;
 }
 
 void Comparer::compare_saved(uint32_t timestep, const std::function<const VolumeSource&()>& open) {
@@ -44,8 +44,8 @@ void Comparer::compare_others(uint32_t timestep, const VolumeSource& source) {
 
 std::vector<BlockId> Comparer::to_compare_of_others(std::vector<BlockId> saved, const VolumeSource& source) const {
   std::erase_if(saved, [this](BlockId block) { return is_own(block); });
-  const bool is_last_writer = std::cmp_less(geometry().block_count() - own_.size() - saved.size(), share_.count);
-  const size_t edge = geometry().block, count = std::max(own_.size(), kLeastSampledVoxels / (edge * edge * edge));
+  const bool is_last_writer = std::cmp_less(tree_.leaf_count() - own_.size() - saved.size(), share_.count);
+  const size_t edge = tree_.geometry().block, count = std::max(own_.size(), kLeastSampledVoxels / (edge * edge * edge));
   if (saved.size() <= count || (is_last_writer && !source.is_formula())) return saved;
   std::vector<BlockId> sample(count);
   for (size_t n = 0; n < count; ++n) sample[n] = saved[n * saved.size() / count];
@@ -71,11 +71,11 @@ void Comparer::compare(uint32_t timestep, const VolumeSource& source, const wire
     blocks.push_back(placement.block());
   }
   size_t own_alike = std::ranges::count_if(own_, [&](BlockId block) { return known[block]; });
-  const std::vector<Clump> clumps = clump(geometry(), blocks);
+  const std::vector<Clump> clumps = clump(tree_, blocks);
   std::mutex reporting;
-  for_each_in_parallel(clumps.size(), threads_to_compare(geometry(), limits_), [&](size_t index) {
+  for_each_in_parallel(clumps.size(), threads_to_compare(tree_.geometry(), limits_), [&](size_t index) {
     const Clump& members = clumps[index];
-    const std::vector<Fingerprint> found = fingerprints_of(source, geometry(), members);
+    const std::vector<Fingerprint> found = fingerprints_of(source, tree_, members);
     const std::scoped_lock lock(reporting);
     for (size_t n = 0; n < members.size(); ++n) {
       if (found[n] != saved.at(members[n])) throw differs(timestep, members[n]);
@@ -89,15 +89,14 @@ void Comparer::compare(uint32_t timestep, const VolumeSource& source, const wire
 void Comparer::require_unchanged(uint32_t timestep, const VolumeSource& source,
                                  const std::map<BlockId, Fingerprint>& as_read,
                                  const std::function<void()>& meanwhile) const {
-  const std::vector<Clump> clumps = clump(geometry(), own_);
-  const unsigned threads = threads_to_compare(geometry(), limits_);
+  const std::vector<Clump> clumps = clump(tree_, own_);
+  const unsigned threads = threads_to_compare(tree_.geometry(), limits_);
   const size_t at_once = kClumpsForEachThread * threads;
   for (size_t done = 0; done < clumps.size(); done += at_once) {
     for_each_in_parallel(std::min(at_once, clumps.size() - done), threads, [&](size_t index) {
       const Clump& members = clumps[done + index];
       const auto before = [&](BlockId block) { return as_read.at(block); };
-      if (!std::ranges::equal(members, fingerprints_of(source, geometry(), members), {}, before))
-        throw changed(timestep);
+      if (!std::ranges::equal(members, fingerprints_of(source, tree_, members), {}, before)) throw changed(timestep);
     });
     meanwhile();
   }

@@ -15,9 +15,18 @@ class Comparer {
   // Of the share's blocks that have been found alike. From any thread, but one at a time.
   using OnProgress = std::function<void(uint32_t timestep, size_t alike)>;
 
-  // `own` are the blocks of the share, rising.
-  Comparer(GatewayCalls& gateway, JobShare share, std::vector<BlockId> own, WriterLimits limits, OnProgress on_progress)
-      : gateway_(gateway), share_(share), own_(std::move(own)), limits_(limits), on_progress_(std::move(on_progress)) {}
+  // `own` are the blocks of the share, rising. All its timesteps have this tree.
+  Comparer(GatewayCalls& gateway, BlockTree tree, JobShare share, std::vector<BlockId> own, WriterLimits limits,
+           OnProgress on_progress)
+      : gateway_(gateway),
+        tree_(std::move(tree)),
+        share_(share),
+        own_(std::move(own)),
+        limits_(limits),
+        on_progress_(std::move(on_progress)) {}
+
+  const BlockTree& tree() const { return tree_; }
+  const std::vector<BlockId>& own() const { return own_; }
 
   // The saved blocks of the share, and some of other shares. Once the others have saved all but their last blocks, all
   // of theirs are compared: so one of the writers checks the whole timestep before it can become ready. `open` is
@@ -39,13 +48,13 @@ class Comparer {
   Fault differs(uint32_t timestep, BlockId block) const;
 
  private:
-  const Geometry& geometry() const { return gateway_.dataset().geometry; }
   bool is_own(BlockId block) const { return std::ranges::binary_search(own_, block); }
   std::vector<BlockId> to_compare_of_others(std::vector<BlockId> saved, const VolumeSource& source) const;
   void compare(uint32_t timestep, const VolumeSource& source, std::vector<BlockId> blocks);
   std::vector<bool>& alike(uint32_t timestep);
 
   GatewayCalls& gateway_;
+  const BlockTree tree_;
   const JobShare share_;
   const std::vector<BlockId> own_;
   const WriterLimits limits_;

@@ -1,5 +1,7 @@
 #include "tools/ingest/gateway_calls.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
 #include <thread>
@@ -108,6 +110,15 @@ uint32_t GatewayCalls::make_room(const Json& request) {
   return first;
 }
 
+std::string GatewayCalls::timestep_path(uint32_t timestep, std::string_view rest) const {
+  return fmt::format("{}/timesteps/{}{}?dataset_id={}", dataset_path(), timestep, rest, id_text(id_));
+}
+
+void GatewayCalls::save_tree(uint32_t timestep, const BlockTree& tree) {
+  const std::string path = timestep_path(timestep, "/leaves"), body = dump({{"split", tree.split()}});
+  call_patiently({"PUT", path, body});
+}
+
 wire::IngestPlan GatewayCalls::ask_for_plan(uint32_t timestep, std::span<const BlockId> blocks,
                                             wire::IngestPlanRequest request) {
   request.set_dataset(dataset_.name);
@@ -147,7 +158,7 @@ wire::IngestReceipt GatewayCalls::commit(uint32_t timestep, std::span<const wire
 }
 
 std::vector<BlockId> GatewayCalls::saved_blocks(uint32_t timestep) {
-  const std::string path = dataset_path() + "/timesteps/" + std::to_string(timestep) + "?dataset_id=" + id_text(id_);
+  const std::string path = timestep_path(timestep, "");
   return parse_json(call_patiently({"GET", path}), "the list of saved blocks").at("saved");
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/protocol/dataset.h"
 #include "common/protocol/ingest.pb.h"
+#include "common/volume/block_tree.h"
 #include "tools/client/client.h"
 
 namespace dlvr {
@@ -29,6 +30,9 @@ class GatewayCalls {
   // so if they begin with some that it has, `compare` gets those first, and may throw.
   uint32_t append(const Json& request, const std::function<void(uint32_t first, uint32_t end)>& compare);
 
+  // A refined timestep needs this before any plan. Throws a conflict if it has another tree.
+  void save_tree(uint32_t timestep, const BlockTree& tree);
+
   // Holders in `avoid` are used again only if there are too few others.
   wire::IngestPlan plan(uint32_t timestep, std::span<const BlockId> blocks, const std::set<HolderId>& avoid = {});
 
@@ -46,6 +50,7 @@ class GatewayCalls {
 
  private:
   std::string dataset_path() const { return "/v1/datasets/" + percent_encode(dataset_.name); }
+  std::string timestep_path(uint32_t timestep, std::string_view rest) const;
   std::string call_patiently(const HttpCall& call);
   uint32_t make_room(const Json& request);
   wire::IngestPlan ask_for_plan(uint32_t timestep, std::span<const BlockId> blocks, wire::IngestPlanRequest request);

@@ -7,10 +7,13 @@
 
 namespace dlvr {
 
-BlockBatch pack_batch(const VolumeSource& source, const TimestepKey& timestep, const Geometry& geometry,
+// Their upload_box().
+Voxels read_uploads(const VolumeSource& source, const BlockTree& tree, const Clump& blocks);
+
+BlockBatch pack_batch(const VolumeSource& source, const TimestepKey& timestep, const BlockTree& tree,
                       const UploadBatch& batch);
 
 // In the order of `blocks`.
-std::vector<Fingerprint> fingerprints_of(const VolumeSource& source, const Geometry& geometry, const Clump& blocks);
+std::vector<Fingerprint> fingerprints_of(const VolumeSource& source, const BlockTree& tree, const Clump& blocks);
 
 }  // namespace dlvr

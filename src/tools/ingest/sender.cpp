@@ -11,11 +11,11 @@ namespace {
 
 constexpr unsigned kWorkersPerLinkThread = 4;
 
-std::vector<Destination> unsaved_blocks(const Geometry& geometry, const wire::IngestPlan& plan) {
+std::vector<Destination> unsaved_blocks(const BlockTree& tree, const wire::IngestPlan& plan) {
   std::vector<Destination> destinations;
   for (const wire::BlockPlacement& placement : plan.blocks()) {
     if (placement.saved() && !placement.lacks_copies()) continue;
-    require_wire(placement.block() < geometry.block_count() && placement.replicas_size() == kCopies, "plan");
+    require_wire(placement.block() < tree.leaf_count() && placement.replicas_size() == kCopies, "plan");
     destinations.push_back({.block = placement.block()});
     std::ranges::copy(placement.replicas(), destinations.back().replicas.begin());
   }
@@ -35,14 +35,13 @@ wire::StoredBlock record_of(const PackedBlock& packed, const UploadBatch& batch)
 
 }  // namespace
 
-BatchSender::BatchSender(const Geometry& geometry, const WriterLimits& limits)
-    : geometry_(geometry), limits_(limits), queue_(limits.memory_bytes) {}
+BatchSender::BatchSender(const WriterLimits& limits) : limits_(limits), queue_(limits.memory_bytes) {}
 
-void BatchSender::begin_round(uint32_t timestep, std::shared_ptr<const VolumeSource> source,
+void BatchSender::begin_round(uint32_t timestep, const BlockTree& tree, std::shared_ptr<const VolumeSource> source,
                               const wire::IngestPlan& plan) {
-  std::vector<Destination> destinations = unsaved_blocks(geometry_, plan);
+  std::vector<Destination> destinations = unsaved_blocks(tree, plan);
   recall_early_copies(timestep, destinations);
-  std::vector<UploadBatch> batches = make_batches(geometry_, destinations);
+  std::vector<UploadBatch> batches = make_batches(tree, destinations);
   require_wire(!batches.empty(), "plan");
   if (!links_) links_.emplace(plan.authority_pem(), 1 + limits_.threads / kWorkersPerLinkThread);
   while (workers_.size() < limits_.threads) workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
@@ -50,7 +49,8 @@ void BatchSender::begin_round(uint32_t timestep, std::shared_ptr<const VolumeSou
 
   const std::scoped_lock lock(mutex_);
   for (const wire::IngestHolder& holder : plan.holders()) holders_[holder.id()] = holder;
-  rounds_[timestep] = {{plan.dataset(), timestep}, std::move(source), plan.grant(), batches.size()};
+  rounds_.insert_or_assign(timestep,
+                           Round{{plan.dataset(), timestep}, tree, std::move(source), plan.grant(), batches.size()});
   for (UploadBatch& batch : batches) {
     std::vector<HolderId> targets;
     std::ranges::set_difference(batch.replicas, batch.have_it, std::back_inserter(targets));
@@ -98,7 +98,7 @@ void BatchSender::send(BatchId id, std::unique_lock<std::mutex>& lock, const std
   Job& job = jobs_.at(id);
   const Round& round = rounds_.at(job.timestep);
   lock.unlock();
-  BlockBatch packed = pack_batch(*round.source, round.timestep, geometry_, job.batch);
+  BlockBatch packed = pack_batch(*round.source, round.timestep, round.tree, job.batch);
   const Attachment voxels = Attachment::of(std::move(packed.voxels));
   for (const PackedBlock& block : packed.blocks) job.records.push_back(record_of(block, job.batch));
   lock.lock();

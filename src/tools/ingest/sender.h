@@ -34,10 +34,11 @@ class BatchSender {
     std::map<HolderId, std::string> failures;                   // For a person.
   };
 
-  BatchSender(const Geometry& geometry, const WriterLimits& limits);
+  explicit BatchSender(const WriterLimits& limits);
 
   // Sends those of the plan's blocks that lack copies. The timestep has no other round under way.
-  void begin_round(uint32_t timestep, std::shared_ptr<const VolumeSource> source, const wire::IngestPlan& plan);
+  void begin_round(uint32_t timestep, const BlockTree& tree, std::shared_ptr<const VolumeSource> source,
+                   const wire::IngestPlan& plan);
   // Sending pauses once the last plan or terms are kTermsLifetime old, since a holder may have been revoked.
   void renew(uint32_t timestep, const wire::IngestPlan& terms);
   // The holder has this block, though it could not be recorded.
@@ -54,6 +55,7 @@ class BatchSender {
  private:
   struct Round {
     TimestepKey timestep;
+    BlockTree tree;
     std::shared_ptr<const VolumeSource> source;
     std::string grant;
     size_t open_batches = 0;
@@ -73,7 +75,6 @@ class BatchSender {
   void note_answer(BatchId id, HolderId holder, const std::optional<Fault>& failure);
   void end_job(BatchId id);
 
-  const Geometry geometry_;
   const WriterLimits limits_;
 
   mutable std::mutex mutex_;  // Guards the members down to `error_`.

@@ -36,10 +36,11 @@ void hold_back_last_block(wire::IngestPlan& plan) {
 // One box of a source, as it was read once. Nothing else can be read of it.
 class HeldBox final : public VolumeSource {
  public:
-  HeldBox(const VolumeSource& source, const IndexBox& box) : shape_(source.shape()), held_(read_voxels(source, box)) {}
+  HeldBox(const Index3& shape, Voxels held) : shape_(shape), held_(std::move(held)) {}
 
   Index3 shape() const override { return shape_; }
-  void read(const IndexBox& box, std::span<float> values) const override {
+  void read(const IndexBox& box, std::span<float> values) const override { read_tier(0, box, values); }
+  void read_tier(int /*tier*/, const IndexBox& box, std::span<float> values) const override {
     DLVR_CHECK(box == held_.box);
     std::ranges::copy(held_.values, values.begin());
   }
@@ -51,21 +52,27 @@ class HeldBox final : public VolumeSource {
 
 }  // namespace
 
-void Uploader::find_share(uint32_t timestep) {
+std::shared_ptr<Comparer> Uploader::comparer_of(uint32_t timestep, const Open& open) {
+  const bool is_refined = gateway_.dataset().refined;
+  std::shared_ptr<Comparer>& comparer = comparers_[is_refined ? timestep : 0];
+  if (comparer) return comparer;
+  const Geometry geometry = gateway_.dataset().geometry;
+  const BlockTree tree = is_refined ? BlockTree::parse(geometry, open(timestep)->split()) : BlockTree(geometry);
+  if (is_refined) gateway_.save_tree(timestep, tree);
   const int cube_edge = std::max<int>(1, static_cast<int>(gateway_.terms(timestep).cluster_edge()));
-  blocks_ = blocks_of_share(geometry(), cube_edge, share_);
+  std::vector<BlockId> blocks = blocks_of_share(tree, cube_edge, share_);
   // A writer shows the others which array it has by the blocks that it saves before its last.
-  if (blocks_.size() == 1 && blocks_[0] != 0) blocks_.insert(blocks_.begin(), 0);
-  comparer_.emplace(gateway_, share_, blocks_, limits_, [this](uint32_t number, size_t alike) {
-    observer_.on_progress({.timestep = number, .total = blocks_.size(), .found = alike});
-  });
+  if (blocks.size() == 1 && blocks[0] != 0) blocks.insert(blocks.begin(), 0);
+  const auto show = [this, total = blocks.size()](uint32_t number, size_t alike) {
+    observer_.on_progress({.timestep = number, .total = total, .found = alike});
+  };
+  return comparer = std::make_shared<Comparer>(gateway_, tree, share_, std::move(blocks), limits_, show);
 }
 
 void Uploader::compare(uint32_t first, uint32_t end, const Open& open) {
-  if (!comparer_) find_share(first);
   for (uint32_t number = first; number < end; ++number) {
     std::unique_ptr<VolumeSource> source;
-    comparer_->compare_saved(number, [&]() -> const VolumeSource& { return *(source = open(number)); });
+    comparer_of(number, open)->compare_saved(number, [&]() -> const VolumeSource& { return *(source = open(number)); });
   }
 }
 
@@ -87,9 +94,12 @@ void Uploader::upload(uint32_t first, uint32_t end, const Open& open) {
 }
 
 void Uploader::open_timestep(uint32_t number, const Open& open) {
-  open_.push_back({.source = open(number),
-                   .progress = {.timestep = number, .total = blocks_.size()},
-                   .unsaved = {blocks_.begin(), blocks_.end()}});
+  const std::shared_ptr<Comparer> comparer = comparer_of(number, open);
+  if (gateway_.dataset().refined) comparers_.erase(number);
+  open_.push_back({.comparer = comparer,
+                   .source = open(number),
+                   .progress = {.timestep = number, .total = comparer->own().size()},
+                   .unsaved = {comparer->own().begin(), comparer->own().end()}});
 }
 
 // Does nothing if it has one under way, or needs none.
@@ -121,13 +131,13 @@ void Uploader::begin_round(Timestep& timestep) {
     timestep.renew_at = Clock::now() + kRenewalInterval;
     timestep.is_sending = true;
     if (wanted.size() > 1) hold_back_last_block(plan);
-    sender_.begin_round(timestep.progress.timestep, timestep.last_voxels ? timestep.last_voxels : timestep.source,
-                        plan);
+    sender_.begin_round(timestep.progress.timestep, timestep.comparer->tree(),
+                        timestep.last_voxels ? timestep.last_voxels : timestep.source, plan);
   }
 }
 
 void Uploader::compare_saved(Timestep& timestep, const wire::IngestPlan& plan) {
-  comparer_->compare(timestep.progress.timestep, *timestep.source, plan);
+  timestep.comparer->compare(timestep.progress.timestep, *timestep.source, plan);
   for (const wire::BlockPlacement& placement : plan.blocks()) {
     if (!needs_comparing(placement, timestep.compared)) continue;
     require_wire(timestep.unsaved.contains(placement.block()), "plan");
@@ -171,13 +181,14 @@ void Uploader::renew_grants() {
 void Uploader::clear_last_block(Timestep& timestep) {
   const uint32_t number = timestep.progress.timestep;
   const Clump last{*timestep.unsaved.begin()};
-  const auto voxels = std::make_shared<HeldBox>(*timestep.source, upload_box(geometry(), last));
-  note_as_read(timestep, last[0], fingerprints_of(*voxels, geometry(), last)[0]);
+  const BlockTree& tree = timestep.comparer->tree();
+  const auto voxels = std::make_shared<HeldBox>(timestep.source->shape(), read_uploads(*timestep.source, tree, last));
+  note_as_read(timestep, last[0], fingerprints_of(*voxels, tree, last)[0]);
   if (!timestep.source->is_formula()) {
     timestep.source->forget_what_was_read();
-    comparer_->require_unchanged(number, *timestep.source, timestep.as_read, [this] { renew_grants(); });
+    timestep.comparer->require_unchanged(number, *timestep.source, timestep.as_read, [this] { renew_grants(); });
   }
-  if (share_.count > 1) comparer_->compare_others(number, *timestep.source);
+  if (share_.count > 1) timestep.comparer->compare_others(number, *timestep.source);
   timestep.last_voxels = voxels;
 }
 
@@ -188,7 +199,7 @@ void Uploader::note_as_read(Timestep& timestep, BlockId block, Fingerprint finge
 
 void Uploader::commit(Timestep& timestep, std::span<const wire::StoredBlock> blocks) {
   const wire::IngestReceipt receipt = gateway_.commit(timestep.progress.timestep, blocks);
-  if (!receipt.conflicts().empty()) throw comparer_->differs(timestep.progress.timestep, receipt.conflicts(0));
+  if (!receipt.conflicts().empty()) throw timestep.comparer->differs(timestep.progress.timestep, receipt.conflicts(0));
   std::map<BlockId, std::set<HolderId>> unconfirmed;
   for (const wire::UnconfirmedBlock& block : receipt.unconfirmed()) {
     unconfirmed[block.block()].insert(block.holders().begin(), block.holders().end());

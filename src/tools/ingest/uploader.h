@@ -32,11 +32,7 @@ class Uploader {
   using Open = std::function<std::unique_ptr<VolumeSource>(uint32_t timestep)>;
 
   Uploader(GatewayCalls& gateway, JobShare share, WriterLimits limits, UploadObserver observer)
-      : gateway_(gateway),
-        share_(share),
-        limits_(limits),
-        observer_(std::move(observer)),
-        sender_(geometry(), limits) {}
+      : gateway_(gateway), share_(share), limits_(limits), observer_(std::move(observer)), sender_(limits) {}
 
   // Throws a conflict if a saved block of timesteps `first` up to `end` differs from its source.
   void compare(uint32_t first, uint32_t end, const Open& open);
@@ -50,6 +46,7 @@ class Uploader {
 
  private:
   struct Timestep {
+    std::shared_ptr<Comparer> comparer;
     std::shared_ptr<const VolumeSource> source;
     UploadProgress progress;
     std::set<BlockId> unsaved;   // Or short of copies.
@@ -64,8 +61,8 @@ class Uploader {
     Time renew_at;
   };
 
-  const Geometry& geometry() const { return gateway_.dataset().geometry; }
-  void find_share(uint32_t timestep);
+  // It also knows the tree and the share. A refined timestep's tree is saved first.
+  std::shared_ptr<Comparer> comparer_of(uint32_t timestep, const Open& open);
   void open_timestep(uint32_t number, const Open& open);
   void begin_round(Timestep& timestep);
   void compare_saved(Timestep& timestep, const wire::IngestPlan& plan);
@@ -79,9 +76,9 @@ class Uploader {
   JobShare share_;
   WriterLimits limits_;
   UploadObserver observer_;
-  std::vector<BlockId> blocks_;  // Of the share.
-  std::list<Timestep> open_;     // In order.
-  std::optional<Comparer> comparer_;
+  std::list<Timestep> open_;  // In order.
+  // By timestep, until it is opened. Those of a uniform dataset share one, under the number 0.
+  std::map<uint32_t, std::shared_ptr<Comparer>> comparers_;
   BatchSender sender_;
 };
 
