@@ -152,8 +152,9 @@ def understood(dataset: Json, volume: Volume, timesteps: Sequence[int]) -> str:
     ends = dict.fromkeys(f"{dataset['times'][timesteps[n]]:g}" for n in (0, -1) if dataset["times"])
     times = f"time {' to '.join(ends)} {dataset['time_units']}".rstrip() if ends else "no times"
     voxels = f"{' x '.join(map(str, dataset['shape']))} voxels of {dataset['field'] or 'an unnamed field'}"
+    layout = f"refined, in blocks of {dataset['block']}" if volume.source.refinement else f"axes {volume.orientation}"
     return (
-        f"{dataset['name']}: {voxels}, in {dataset['units'] or 'no units'}; axes {volume.orientation}; "
+        f"{dataset['name']}: {voxels}, in {dataset['units'] or 'no units'}; {layout}; "
         f"{lengths('origin', 0)}; {lengths('spacing', 1)}; {times}"
     )
 
