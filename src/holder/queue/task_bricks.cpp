@@ -2,6 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "common/view/ray_sieve.h"
+
 namespace dlvr {
 namespace {
 
@@ -46,9 +48,14 @@ TaskBricks bricks_of(const Subject& subject, const Task& task) {
   };
   // A region's blocks at one level share a brick, and so do a block's parts.
   boost::unordered_flat_map<uint64_t, int32_t> shared;
+  // A sketch of a refined mesh lists tens of thousands of leaves between its rays. A prefetch has no stripes or view.
+  const auto sieve =
+      task.ids.empty() || !task.stripes ? std::nullopt : std::optional(RaySieve(subject.view, task.stripes));
   for_each_drawn_block(subject.geometry, task, [&](const DrawnBlock& block) {
     int32_t& use = bricks.use_of_block[block.offset];
-    if (task.region || (block.box.is_part() && !task.from_parts)) {
+    if (sieve && !sieve->may_meet(tree.bounds_of(block.box))) {
+      use = TaskBricks::kNone;
+    } else if (task.region || (block.box.is_part() && !task.from_parts)) {
       const auto [known, is_new] = shared.try_emplace(uint64_t{task.region ? 0 : block.id} * kLevels + block.level);
       if (is_new) known->second = add(block);
       widen(uses[use = known->second].drawn, block.box, tree);
