@@ -71,4 +71,24 @@ std::vector<uint32_t> front_to_back(const Geometry& geometry, const Camera& came
   return order;
 }
 
+// A ray passes each plane between the cubes of one depth once at most.
+uint32_t most_layers(std::span<const TreeBox> boxes) {
+  struct Extent {
+    int64_t count = 0;
+    Index3 low{INT32_MAX, INT32_MAX, INT32_MAX}, high{};
+  };
+  std::array<Extent, kMaxDepth + 1> by_depth;
+  for (const TreeBox& box : boxes) {
+    auto& [count, low, high] = by_depth[box.depth];
+    ++count;
+    for (int axis = 0; axis < 3; ++axis)
+      low[axis] = std::min(low[axis], box.at[axis]), high[axis] = std::max(high[axis], box.at[axis]);
+  }
+  int64_t layers = 0;
+  for (const auto& [count, low, high] : by_depth) {
+    if (count > 0) layers += std::min(count, int64_t{1} + (high[0] - low[0]) + (high[1] - low[1]) + (high[2] - low[2]));
+  }
+  return static_cast<uint32_t>(layers);
+}
+
 }  // namespace dlvr

@@ -13,4 +13,7 @@ namespace dlvr {
 // come together, so each such run can be blended as one layer. `geometry` is that of tier 0.
 std::vector<uint32_t> front_to_back(const Geometry& geometry, const Camera& camera, std::span<const TreeBox> boxes);
 
+// No ray meets more of these boxes, which must not overlap.
+uint32_t most_layers(std::span<const TreeBox> boxes);
+
 }  // namespace dlvr

@@ -41,22 +41,6 @@ struct Cell {
 
 bool are_alike(const TreeBox& a, const TreeBox& b) { return a.depth == b.depth && a.tier == b.tier; }
 
-// A ray passes each plane between the cubes of one depth once at most.
-uint32_t count_layers(std::span<const RankedView::Entry> entries) {
-  std::array<uint32_t, kMaxDepth + 1> counts{};
-  std::array<IndexBox, kMaxDepth + 1> boxes;
-  for (const RankedView::Entry& entry : entries) {
-    const IndexBox own = IndexBox::of(entry.at);
-    boxes[entry.depth] = counts[entry.depth]++ ? enclosing(boxes[entry.depth], own) : own;
-  }
-  uint32_t layers = 0;
-  for (int depth = 0; depth <= kMaxDepth; ++depth) {
-    const IndexBox& box = boxes[depth];
-    if (counts[depth]) layers += std::min<int64_t>(counts[depth], int64_t{box.size(0)} + box.size(1) + box.size(2) - 2);
-  }
-  return layers;
-}
-
 Style style_of(const TimestepFacts& facts, const View& view) {
   const Style kind = view.surfaces.has_value() + 2 * view.colour_by.has_value() + 4 * !view.cut.empty();
   return kind << kStyleKindShift |
@@ -92,7 +76,7 @@ RankedView::RankedView(const BlockTree& tree, const Camera& camera, Ranking rank
   for (const Rank rank : front_to_back(tree.geometry(), camera, boxes)) entries_.push_back({boxes[rank], rank});
   are_all_roots_ = tree.is_uniform() && std::ranges::all_of(boxes, [](const TreeBox& box) { return box.depth == 0; });
   if (!entries_.empty()) whole_ = piece_of(0, entries_.size());
-  if (!are_all_roots_) most_layers_ = count_layers(entries_);
+  if (!are_all_roots_) most_layers_ = dlvr::most_layers(boxes);
   add_marks();
   tree.is_uniform() ? add_layers_of_regions() : add_layers_of_leaves();
   for (size_t n = 1; n < marks_.size(); ++n) {

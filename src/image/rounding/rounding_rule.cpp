@@ -70,7 +70,7 @@ double span_of(const Geometry& geometry, const IndexBox& voxels, Level level) {
   return length(diagonal) / std::ranges::min(geometry.spacing);
 }
 
-RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const SensitivityTable& table)
+RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const SensitivityTable& table, uint32_t layers)
     : geometry_(geometry),
       cut_(view.cut),
       drawn_(drawn_box(geometry, view)),
@@ -79,6 +79,10 @@ RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const Sen
       voxel_edge_(std::ranges::max(geometry.spacing)),
       depth_per_length_(table.depth_per_length()) {
   longest_ray_ = length(drawn_.max - drawn_.min);
+  // Half of the margin goes by the length of the ray, and half evenly to its leaves, since a deep one is a tiny part of
+  // it.
+  const double across_leaf = length(geometry.bounds_of(IndexBox::of({})).max - geometry.origin);
+  if (layers > 0) longest_ray_ = 2 * std::min(longest_ray_, layers * across_leaf);
   const CameraAxes axes(view.camera);
   const double corner = axes.half_height * std::hypot(1.0, 1.0 * view.width / view.height);
   nudge_ = kJumpPixels * 2 * axes.half_height / view.height / step_;

@@ -49,7 +49,8 @@ double span_of(const Geometry& geometry, const IndexBox& voxels, Level level);
 // Immutable.
 class RoundingRule {
  public:
-  RoundingRule(const Geometry& geometry, const View& view, const SensitivityTable& table);
+  // In a tree with splits, `geometry` is one tier's, and no ray meets more leaves than `layers`. Otherwise that is 0.
+  RoundingRule(const Geometry& geometry, const View& view, const SensitivityTable& table, uint32_t layers = 0);
 
   // By level: how many voxels some samples keep from the nearest plane of voxel centres, where the field can kink.
   using Clearance = std::array<double, kLevels>;

@@ -39,9 +39,9 @@ double mean_change(const Summary& summary, const SensitivityTable& table) {
 
 }  // namespace
 
-ExactShares::ExactShares(const Geometry& geometry, const View& view, const SensitivityTable& table)
+ExactShares::ExactShares(const Geometry& geometry, const View& view, const SensitivityTable& table, uint32_t layers)
     : table_(table),
-      rule_(geometry, view, table),
+      rule_(geometry, view, table, layers),
       weight_of_range_(std::pow(std::min(kFittedBlockEdge / geometry.block, 1.0), 2)) {
   for (Level level = 0; level < kLevels; ++level) {
     const IndexBox scene = geometry.cell_around({}, scene_edge(geometry.block, level));

@@ -10,7 +10,8 @@ namespace dlvr {
 // For one view. The table must outlive it.
 class ExactShares {
  public:
-  ExactShares(const Geometry& geometry, const View& view, const SensitivityTable& table);
+  // `layers` is as RoundingRule takes it.
+  ExactShares(const Geometry& geometry, const View& view, const SensitivityTable& table, uint32_t layers);
 
   // By level: the expected share of the block's `rays`. `values` is the sensitivity of the summary's range.
   Float4 of(const Index3& block, const Summary& summary, const Sensitivity& values, float rays) const;

@@ -10,6 +10,7 @@
 
 #include "common/base/check.h"
 #include "common/view/stripe.h"
+#include "common/volume/depth_order.h"
 #include "common/volume/effort.h"
 #include "common/volume/far_places.h"
 #include "image/score/exact_share.h"
@@ -37,6 +38,8 @@ float with_doubt(float seen) { return std::sqrt(seen * std::sqrt(seen)); }
 constexpr float kWeightOfLevel1 = 4;   // In the score, so that it counts about as much as level 2.
 constexpr float kLeastSaving = 0.05f;  // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
 
+constexpr float kEffortPerDecodedVoxel = 1;
+
 // Scores fall by this share from the lowest id to the highest. That is too slight to matter, but shows in a manifest's
 // three digits, so that the blocks of a uniform slab, seen without perspective, do not all score the same.
 constexpr float kTilt = 0.03f;
@@ -49,10 +52,12 @@ float bounded(float value, float least = 0) { return value > least ? std::min(va
 
 // How one tier's blocks are drawn.
 struct TierCosts {
-  TierCosts(const BlockTree& tree, int tier, const View& view, const BlockListing& listing, const Looks& looks)
+  TierCosts(const BlockTree& tree, int tier, const View& view, const BlockListing& listing, const Looks& looks,
+            uint32_t layers)
       : layout(tree.geometry(tier), listing.projection(tier).blocks(),
                std::ranges::count(view.transfer.points, 0.0, &TransferPoint::opacity) > 0, tree.is_uniform()),
-        exact(tree.geometry(tier), view, looks.sensitivities) {
+        exact(tree.geometry(tier), view, looks.sensitivities, layers),
+        effort_of_decoding(tree.is_uniform() ? 0 : kEffortPerDecodedVoxel * std::pow(layout.block_edge, 3.0f)) {
     layout.has_surfaces = view.surfaces.has_value();
     layout.has_opaque_surface = view.surfaces && std::ranges::count(view.surfaces->list, 1.0, &Surface::opacity) > 0;
     layout.effort_of_colour = view.colour_by ? kEffortPerColouredStep : 0;
@@ -60,7 +65,15 @@ struct TierCosts {
 
   SceneLayout layout;
   ExactShares exact;
+  // Of a leaf at level 0. Leaves differ widely in their pixels, and the smallest cost more to decode than to draw.
+  float effort_of_decoding;
 };
+
+uint32_t layers_of(const std::vector<Listed>& listed) {
+  std::vector<TreeBox> boxes(listed.size());
+  std::ranges::transform(listed, boxes.begin(), &Listed::box);
+  return most_layers(boxes);
+}
 
 // How much of its block's structure lies in a part, against an even share.
 float structure_of(const Listed& listed, const Looks& looks) {
@@ -93,7 +106,7 @@ Setting setting_of(const SurveySums& surveyed, float expected_structure) {
 
 RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& looks, const Survey& survey,
                    const TierCosts& costs, const Summary& summary) {
-  const auto& [layout, exact] = costs;
+  const auto& [layout, exact, effort_of_decoding] = costs;
   const Look& look = looks.shown[listed.look];
   const SurveySums& surveyed = survey.sums[listed.sums];
   Footprint footprint = listed.footprint;
@@ -132,7 +145,8 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
 
   // One order serves all three cuts. Blocks that lose nothing by coarsening go by their size.
   const float gain = block.error[2] + kWeightOfLevel1 * block.error[1] + 1e-18f * std::sqrt(footprint.path);
-  block.score = bounded(gain / (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0]));
+  block.score =
+      bounded(gain / (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0] + effort_of_decoding));
   return block;
 }
 
@@ -228,8 +242,9 @@ Ranking Ranker::rank(const View& asked, const std::stop_token& stop) const {
   PixelRect rect;
   for (const Listed& block : listed) rect.include(block.footprint.rect);
   const Survey survey = take_survey(tree, listing.projection(0), rect, *looks, listing.parted);
+  const uint32_t layers = tree.is_uniform() ? 0 : layers_of(listed);
   std::vector<TierCosts> tiers;
-  for (int tier = 0; tier <= tree.finest_tier(); ++tier) tiers.emplace_back(tree, tier, view, listing, *looks);
+  for (int tier = 0; tier <= tree.finest_tier(); ++tier) tiers.emplace_back(tree, tier, view, listing, *looks, layers);
   const float blocks_deep = std::cbrt(static_cast<float>(listed.size()));
   Ranking blocks;
   blocks.reserve(listed.size());
