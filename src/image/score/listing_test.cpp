@@ -86,6 +86,7 @@ TEST(BlockListing, DeepLeavesErrAsTheSameBlocksOfAUniformDatasetDo) {
     return block.tier < kTier && std::ranges::max(block.bounds.min) < 64;
   });
   std::vector<Summary> of_leaves;
+  of_leaves.reserve(plain.leaves.size());
   for (const PlainLeaf& leaf : plain.leaves)
     of_leaves.push_back(leaf.tier == kTier ? of_blocks[uniform.block_id(leaf.at)] : Summary{.min = 1});
   const Transfer dense{Scale::linear, 12, {{-1, {0, 0, 1}, 0}, {2, {1, 1, 0}, 2}}};
