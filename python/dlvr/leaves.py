@@ -17,7 +17,7 @@ from .tree import Tree
 from .volume import Volume, as_numpy
 
 _MOST_LEAVES_A_CALL = 512
-_USUAL_VOXELS_A_CALL = 1 << 21
+_USUAL_VOXELS_A_CALL = 1 << 22
 
 
 def refined_source(shape: Sequence[int], refinement: Refinement, **facts: Any) -> Described:
@@ -70,7 +70,7 @@ class LeafSnapshot:
         self.volume, self._tiers, self.tree, self.block = volume, tiers, tiers.tree, tiers.tree.block
         self.blocks = range(len(self.tree)) if blocks is None else blocks
         voxels = math.prod(side + 2 * MARGIN * (side > 1) for side in block_shape(self.tree))
-        self._most_leaves = min(max(_USUAL_VOXELS_A_CALL // voxels, 1), _MOST_LEAVES_A_CALL)
+        self._most_leaves = min(2 ** int(math.log2(max(_USUAL_VOXELS_A_CALL // voxels, 1))), _MOST_LEAVES_A_CALL)
         self.most_call_bytes = 4 * voxels * self._most_leaves
 
     @property
@@ -82,10 +82,10 @@ class LeafSnapshot:
 
     def bodies(self, blocks: Set[int]) -> Iterator[tuple[Sequence[int], memoryview]]:
         ids = np.array(sorted(blocks), np.int64)
-        for run in np.split(ids, np.flatnonzero(np.diff(ids) > 1) + 1):
-            for at in range(0, len(run), self._most_leaves):
-                some = range(run[at], run[at] + min(self._most_leaves, len(run) - at))
-                yield some, self._tiers.uploads(some).data.cast("B")
+        # The catalog rewrites a page of blocks for each call that meets it, so calls end where pages do.
+        ends = (np.diff(ids) > 1) | (ids[1:] % self._most_leaves == 0)
+        for run in np.split(ids, np.flatnonzero(ends) + 1) if blocks else ():
+            yield (some := range(run[0], run[-1] + 1)), self._tiers.uploads(some).data.cast("B")
 
     def require_kept_parts_unchanged(self) -> None:
         """It has read everything once, and kept it."""

@@ -35,8 +35,9 @@ from .volume import Volume
 
 _DESCRIPTION_KEYS = "block", "beside", "field", "time_units", "times"
 _LEAST_SENDERS = 4  # A timestep's calls mostly wait for the holders' disks.
+_CALLS_A_CORE, _MOST_CALLS = 2, 24  # For one output.
 _SHARE_OF_MEMORY = 0.5
-_PROCESS_BYTES = 500 << 20  # For yt and its index.
+_PROCESS_BYTES = 600 << 20  # For yt, its index and the calls.
 _BAR = "{desc}: {percentage:3.0f}%|{bar}| {n:.1f} of {total} outputs [{elapsed}<{remaining}]"
 
 
@@ -158,7 +159,9 @@ class _Run:
         steps = self._steps(outputs, headers, last, tree.block)
         repeated = self._count_repeated(steps, known, may_append or self.has_begun)
 
-        with _Bar(", ".join(self.names), len(steps), self.progress) as bar:
+        with _Bar(
+            self.names[0] + f" and {len(self.names) - 1} more" * (len(self.names) > 1), len(steps), self.progress
+        ) as bar:
             saver = _Saver(self, last, tree, steps, bar)
             # A dataset never shrinks, so the timesteps that it has are compared before any is added.
             for numbers in range(repeated), range(repeated, len(steps)):
@@ -264,7 +267,7 @@ class _Saver:
         timesteps: Sequence[int],
         cores: int,
     ) -> None:
-        saved = [0] * len(fields)
+        saved, calls = [0] * len(fields), min(max(_CALLS_A_CORE * cores, _LEAST_SENDERS), _MOST_CALLS)
 
         def send(field: int) -> None:
             def count(blocks: int, total: int) -> None:
@@ -272,7 +275,8 @@ class _Saver:
                 self._bar.done[number] = (1 + sum(saved) / (total * len(fields))) / 2 * 0.99
 
             snapshot = LeafSnapshot(self._steps[number].volumes[field], fields[field], leaves)
-            Upload(self._run.gateways, datasets[field], count).run({timesteps[field]: snapshot}, self._run.compare_all)
+            upload = Upload(self._run.gateways, datasets[field], count, -(-calls // len(fields)))
+            upload.run({timesteps[field]: snapshot}, self._run.compare_all)
 
         with ThreadPoolExecutor(max(cores, _LEAST_SENDERS)) as pool:
             list(pool.map(send, range(len(fields))))

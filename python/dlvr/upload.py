@@ -200,8 +200,10 @@ class _Rota:
 class Upload:
     """Fills a dataset that a gateway has described. It reads arrays on the caller's thread, as files require."""
 
-    def __init__(self, gateways: Gateways, dataset: Json, progress: bool | Progress) -> None:
-        self._gateways, self._dataset, self._progress = gateways, dataset, progress
+    def __init__(
+        self, gateways: Gateways, dataset: Json, progress: bool | Progress, most_calls: int = _MOST_CALLS
+    ) -> None:
+        self._gateways, self._dataset, self._progress, self._most_calls = gateways, dataset, progress, most_calls
         self._path = dataset_path(dataset["name"])
         self._query = f"?dataset_id={dataset['id']}"  # So that nothing lands in a later dataset of the same name.
         self._rota = _Rota(gateways)
@@ -270,7 +272,7 @@ class Upload:
             yield count
 
     def _send(self, timestep: int, snapshot: AnySnapshot, blocks: Set[int], count: Callable[[int], None]) -> None:
-        most_calls = min(_MOST_CALLS, _MEMORY_BYTES // snapshot.most_call_bytes)
+        most_calls = min(self._most_calls, _MEMORY_BYTES // snapshot.most_call_bytes)
         calls: dict[Future[float], int] = {}  # With the number of blocks.
 
         def wait_until_fewer_than(limit: int) -> None:
