@@ -154,6 +154,26 @@ def test_so_is_a_ratio_of_three():
         Loaded(yt.load_amr_grids(grids, [3] * 3, refine_by=3))
 
 
+def test_a_plotfile_may_name_both_castro_and_amrex(tmp_path):
+    run = plotfile(tmp_path / "plt", Blocks((8, 8, 8), [], None), {"density": lambda x, y, z: 3.0})
+    rule = "=" * 78
+    lines = (
+        rule,
+        " Castro Job Information",
+        rule,
+        "-x: open",
+        "-y: open",
+        "-z: open",
+        "AMReX git describe: 1",
+        rule,
+        " Inputs File Parameters",
+        rule,
+    )
+    lines += ("geometry.is_periodic = 0 0 0",)
+    (run / "job_info").write_text("\n".join(lines) + "\n")
+    assert Loaded(str(run)).integral() == pytest.approx(3)
+
+
 def test_a_truncated_file_is_named(tmp_path):
     run = plotfile(tmp_path / "plt7", Blocks((16, 16, 8), [2], around(POINT)), {"density": peak})
     (cells := run / "Level_1" / "Cell_D_0").write_bytes(cells.read_bytes()[:-100])

@@ -323,14 +323,15 @@ def test_ramses_is_periodic_where_its_file_has_no_boundary(tmp_path):
     assert dataset_of(from_yt(ramses(tmp_path, 2, coarse_cells=(1, 1, 3)), DENSITY))["periodic"] == "xy"
 
 
-def test_athenas_logarithmic_radii_load_or_ask_for_a_newer_yt(tmp_path):
+def test_athenas_logarithmic_radii_load_with_any_yt(tmp_path):
     faces = np.geomspace(1, 4, 9), np.linspace(0, np.pi, 9), np.linspace(0, 2 * np.pi, 9)
     run = athena(tmp_path / "a.athdf", faces, {"rho": 0 * CUBE + 2}, "spherical_polar")
-    if hasattr(run.index, "grids"):
-        assert integral(from_yt(run, DENSITY)) == pytest.approx(2 * 63 * 4 / 3 * np.pi, rel=0.01)
-    else:
-        with pytest.raises(BadVolume, match=r"Use yt 4\.4"):
-            from_yt(run, DENSITY)
+    assert integral(from_yt(run, DENSITY)) == pytest.approx(2 * 63 * 4 / 3 * np.pi, rel=0.01)
+    run = athena(tmp_path / "b.athdf", faces, {"rho": 0 * CUBE + (np.arange(8) < 2)[:, None, None]}, "spherical_polar")
+    assert integral(from_yt(run, DENSITY, edges="dilute")) == pytest.approx((8**0.5 - 1) * 4 / 3 * np.pi, rel=0.01)
+    if not hasattr(run.index, "grids"):
+        with pytest.raises(BadVolume, match=r"use yt 4\.4"):
+            from_yt(run, ("index", "r"))
 
 
 def test_a_files_name_will_do_and_other_mistakes_are_named(tmp_path):

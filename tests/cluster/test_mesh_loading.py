@@ -90,6 +90,8 @@ def test_the_program_recognises_a_mesh_by_itself(cluster, client, tmp_path):
     assert refused.returncode == 2 and "--array NAME. It stores rho" in refused.stderr
     assert json.loads(cluster.run("ingest", "--dataset", "athena", "--array", "rho", "--json", path).stdout)["refined"]
     assert mean(cluster, "athena", 0) == pytest.approx(3)
+    cluster.run("ingest", "--dataset", "amrex", "--array", "density", output(tmp_path, 0))
+    assert mean(cluster, "amrex", 0) == pytest.approx(2)
 
 
 def test_the_same_call_adds_later_outputs_but_never_another_runs(cluster, client, tmp_path):

@@ -181,9 +181,8 @@ def test_every_route_gives_the_same_physical_field(cluster, tmp_path, monkeypatc
         reading = {"part_count": int(ranks.prod())}
 
     results = by_every_route(Routes(cluster), kind, paths, reading, described, bool(ranks.max() > 1))
-    refusals = [result.said for result in results if not result.dataset]
-    assert ["python3 -m dlvr" in said for said in refusals] == [True] * (kind == "zarr"), refusals
-    for dataset, values in ((result.dataset, result.timesteps) for result in results if result.dataset):
+    assert not [result.said for result in results if not result.dataset]
+    for dataset, values in ((result.dataset, result.timesteps) for result in results):
         np.testing.assert_allclose(np.multiply(values, DENSITIES[dataset["units"]]), field, rtol=1e-6)
         np.testing.assert_allclose(np.multiply(dataset["times"], TIMES[dataset["time_units"]]), times)
         place = np.multiply([dataset["origin"], dataset["spacing"]], LENGTHS[dataset["length_units"]])

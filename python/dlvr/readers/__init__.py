@@ -33,6 +33,7 @@ from .nrrd_grids import read_nrrd
 from .reopening import FileArray
 from .vtk_grids import read_legacy_vtk
 from .vtk_pieces import read_xml_vtk
+from .yt_opening import one_dataset
 
 # Gives a file's arrays by name.
 _Reader = Callable[[Path], Mapping[str, Sliceable | Described]]
@@ -88,7 +89,7 @@ def is_mesh(path: Path) -> bool:
 
         yt.mylog.disabled = True
         try:
-            return yt.load(path) is not None
+            return one_dataset(path) is not None
         finally:
             yt.mylog.disabled = False
     except Exception:  # Each library has errors of its own.

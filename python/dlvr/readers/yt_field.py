@@ -113,6 +113,8 @@ class Field:
         self._inputs = _inputs_of(dataset, self.name)
         needs = [need for used in self._inputs.values() for need in used.validators]
         self.reach = max((getattr(need, "ghost_zones", 0) for need in needs), default=0)  # In neighbours on each side.
+        if hasattr(dataset, "misplaces_cells") and (self.reach or any(fluid == "index" for fluid, _ in self._inputs)):
+            raise BadVolume(f"{self.name} depends on where the stretched cells lie. For that, use yt 4.4 or a newer.")
         self._own_units = dataset.quan(1, info.output_units).units
         self.units = (
             dataset.quan(1, self._own_units).to(units).units if units else mesh.units.of_values(self._own_units)

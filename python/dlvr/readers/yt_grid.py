@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import math
 import numbers
-import os
 from collections.abc import Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any
@@ -18,6 +17,7 @@ from .pasting import Canvas, Floats
 from .yt_comoving import cure_of_expansion, require_one_frame
 from .yt_curved import curved_voxels, require_intensive
 from .yt_mesh import Mesh
+from .yt_opening import one_dataset
 from .yt_particles import deposited, list_of_particles
 
 if TYPE_CHECKING:
@@ -108,25 +108,6 @@ def _even_grid(
             "density or a deposit of it, or give from_yt extensive=False for that mean."
         )
     return grid
-
-
-def one_dataset(given: Any) -> Any:
-    import yt
-    from yt.data_objects.static_output import Dataset
-    from yt.utilities.exceptions import YTException
-
-    try:
-        given = yt.load(given) if isinstance(given, str | os.PathLike) else given
-    except (OSError, YTException) as error:
-        raise BadVolume(f"yt cannot open {given}: {error}") from error
-    if isinstance(given, Dataset):
-        return given
-    if hasattr(given, "ds"):
-        raise BadVolume("give the whole dataset, and a region's corners as low= and high=")
-    raise BadVolume(
-        f"from_yt takes one dataset of yt's, and not a {type(given).__name__}. For a series, write "
-        "client.upload(NAME, *(dlvr.from_yt(output, FIELD) for output in series))."
-    )
 
 
 def _require_one_field(field: Any) -> None:

@@ -21,8 +21,6 @@ _PRESUMED_PERIODIC = {"AthenaDataset", "AthenaPPDataset", "EnzoEDataset", "Gadge
 
 def _geometry_of(dataset: Any) -> str:
     """Raises BadVolume unless its cells are equal boxes on each level, or lie in spherical or cylindrical grids."""
-    import yt
-
     geometry = str(getattr(dataset.geometry, "value", dataset.geometry))
     grids = getattr(dataset.index, "grids", [])[:1]
     if (order := "".join(dataset.coordinates.axis_order)) != "xyz" and sorted(order) == list("xyz"):
@@ -30,8 +28,6 @@ def _geometry_of(dataset: Any) -> str:
     geometry = "cylindrical" if geometry == "polar" else geometry  # Only the order of its axes differs.
     if geometry in ("spherical", "cylindrical") and len(grids):
         return geometry
-    if geometry in ("spherical", "cylindrical") and getattr(dataset, "logarithmic", False):
-        raise BadVolume(f"yt {yt.__version__} gives no grids for Athena++'s logarithmic radii. Use yt 4.4, or a newer.")
     if geometry == "spherical":
         problem = "its spherical mesh is not made of grids (dlvr.from_spherical takes its array)"
     elif geometry not in ("cartesian", "spectral_cube"):

@@ -25,8 +25,9 @@ from .pasting import Floats
 from .shells import Cubes
 from .yt_comoving import cure_of_expansion
 from .yt_curved import cubes_around, curved_leaves, require_intensive
-from .yt_grid import field_of, label, one_dataset
+from .yt_grid import field_of, label
 from .yt_mesh import Mesh, Units
+from .yt_opening import one_dataset
 
 if TYPE_CHECKING:
     from ..frame import Json

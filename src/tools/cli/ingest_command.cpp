@@ -99,7 +99,9 @@ void add_mesh_options(CLI::App& command, bool& is_refined) {
 }
 
 void ingest(IngestOptions& options) {
-  if (options.is_refined || options.arrays.size() > 1) hand_over_to_python();
+  std::error_code ignored;
+  const bool is_folder = std::filesystem::is_directory(options.files.front(), ignored);  // A plotfile, or Zarr.
+  if (is_folder || options.is_refined || options.arrays.size() > 1) hand_over_to_python();
   if (!options.arrays.empty()) options.read.array = options.arrays[0];
   options.upload.hand_over_place(options.read.origin, options.read.spacing);
   if (!options.shape.empty()) {

@@ -16,10 +16,7 @@ namespace {
 bool is_npy(const std::filesystem::path& path) {
   std::error_code error;
   if (std::filesystem::is_directory(path, error)) {
-    throw bad_file(
-        path,
-        "it is a folder. For Zarr, use `python3 -m dlvr ingest`. If yt reads it, as it does plotfiles, upload "
-        "dlvr.from_yt(yt.load(FOLDER), FIELD) from Python. Otherwise name the files in it.");
+    throw bad_file(path, "it is a folder. Name the files in it.");
   }
   std::ifstream file(path, std::ios::binary);
   if (!file) throw bad_file(path, std::strerror(errno));
