@@ -47,7 +47,7 @@ def blast(folder: Path) -> list[Path]:
     """Eight outputs of five levels, refined along a shock that grows. They have 4 million cells on average."""
 
     def write(number: int) -> Path:
-        shock = 0.125 + 0.008 * number
+        shock = 0.17 + 0.01 * number
 
         def meets_shock(level: int, low: Any, high: Any) -> bool:
             nearest, farthest = np.linalg.norm([np.clip(0, low, high), np.maximum(-low, high)], axis=1)
