@@ -178,6 +178,22 @@ def test_a_series_follows_its_mesh_and_fields_need_the_same_one(client):
     with pytest.raises(dlvr.Refused, match="other leaves") as refusal:
         client.statistics("mesh_moving - mesh_still", timestep=1)
     assert refusal.value.status == 409
+    with pytest.raises(dlvr.Refused, match="other leaves"):
+        client.derive("mesh_change", "mesh_moving - mesh_still", progress=False)
+
+
+@pytest.mark.parametrize("name", [*MESHES, "deep"])
+def test_a_derived_dataset_has_the_bytes_that_an_upload_would(client, cluster, name):
+    mesh = MESHES.get(name, DEEP)
+    client.upload(f"other_{name}", mesh.source(), progress=False)  # On other holders.
+    client.derive(f"derived_{name}", f"mesh_{name} * other_{name} + y", progress=False)
+    leaves = [
+        own.astype(float) ** 2 + (ORIGIN[1] + SPACING[1] * mesh.tree.centres(leaf)[1])
+        for leaf, own in enumerate(mesh.leaves)
+    ]
+    # A copy takes an upload only of the very same blocks, margins included.
+    cluster.run("dataset copy", f"derived_{name}", f"copy_{name}")
+    client.upload(f"copy_{name}", dlvr.from_leaves(mesh.tree, leaves, origin=ORIGIN, spacing=SPACING), progress=False)
 
 
 @pytest.mark.parametrize(

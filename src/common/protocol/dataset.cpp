@@ -67,10 +67,4 @@ void require_tier(const Dataset& dataset, int tier) {
   require(has_tier(dataset.geometry, tier), "tier: it would have a side of over 2^30 voxels");
 }
 
-void require_uniform(const Dataset& dataset, std::string_view what) {
-  if (!dataset.refined) return;
-  throw Fault(FaultKind::bad_input, "refined_dataset",
-              fmt::format("dataset: \"{}\" is refined, and {} take only uniform datasets", dataset.name, what));
-}
-
 }  // namespace dlvr

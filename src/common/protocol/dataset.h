@@ -45,9 +45,6 @@ constexpr int kMaxInputs = 8, kMaxExpressionBytes = 1000;
 // Throws a Fault that names the field.
 void validate(const Dataset& dataset);
 
-// For a call that does not take refined datasets. Throws a bad_input Fault that names it as `what`.
-void require_uniform(const Dataset& dataset, std::string_view what);
-
 // Throws a bad_input Fault unless a user may ask for its voxels at this tier.
 void require_tier(const Dataset& dataset, int tier);
 

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "common/base/fault.h"
-#include "common/volume/block_tree.h"
 
 namespace dlvr {
 
@@ -88,9 +87,12 @@ IndexBox LevelBox::blocks(const Geometry& geometry) const {
   return blocks;
 }
 
-LevelBox LevelBox::part_in(const Geometry& geometry, BlockId block) const {
-  const BlockTree tree(geometry);
-  return {level, overlap(tree.voxels_of(tree.leaf(block), level), voxels)};
+LevelBox LevelBox::part_in(const BlockTree& tree, BlockId block) const {
+  return {level, overlap(tree.voxels_of(tree.leaf(block), level), voxels), tier};
+}
+
+LevelBox with_margin(const BlockTree& tree, BlockId leaf) {
+  return {0, tree.voxels_of(tree.leaf(leaf), 0, kUploadMargin), tree.leaf(leaf).tier};
 }
 
 size_t LevelBox::block_bytes(const Geometry& geometry) const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/volume/geometry.h"
+#include "common/volume/block_tree.h"
 
 namespace dlvr {
 
@@ -28,8 +28,8 @@ struct LevelBox {
   bool lies_in(const Geometry& geometry) const;
   // The blocks that it meets.
   IndexBox blocks(const Geometry& geometry) const;
-  // Those of its voxels that are this block's own.
-  LevelBox part_in(const Geometry& geometry, BlockId block) const;
+  // Those of its voxels that are this block's own. The block is of its tier.
+  LevelBox part_in(const BlockTree& tree, BlockId block) const;
   // Of the blocks that it meets, whole, at its level.
   size_t block_bytes(const Geometry& geometry) const;
   // Those below, each divided by `parts`.
@@ -39,6 +39,9 @@ struct LevelBox {
   IndexBox voxels;
   int tier = 0;
 };
+
+// What an upload of the leaf has.
+LevelBox with_margin(const BlockTree& tree, BlockId leaf);
 
 // What one read may ask for. docs/api.md states these.
 constexpr size_t kMaxBoxBytes = 64 << 20;

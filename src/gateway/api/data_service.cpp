@@ -556,11 +556,7 @@ Async<void> DataService::derive(BlockPath path, const wire::Formula& formula, Pe
                                 std::function<Async<>(double)> tick) {
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
-  require_uniform(dataset->description, "derivations");
-  const auto all = std::views::iota(BlockId{0}, target.geometry().block_count());
-  std::vector<BlockId> blocks(all.begin(), all.end());
-  co_await require_not_forgotten(parts_->context, parts_->recovery, target, std::move(blocks));
-  co_await derive_timestep(parts_->context, parts_->layouts, target, formula, std::move(tick));
+  co_await derive_timestep(parts_->context, parts_->recovery, parts_->layouts, target, formula, std::move(tick));
   co_await parts_->read_summaries_if_complete(target.key());
 }
 

@@ -41,6 +41,7 @@ struct Derivation {
   void describe(std::span<const DatasetState> sources) {
     const Dataset& first = sources[0].description;
     dataset.geometry = first.geometry;
+    dataset.refined = first.refined;
     dataset.timesteps = first.timesteps;
     dataset.beside = first.name;
     std::vector<uint32_t> ready = sources[0].ready;

@@ -22,8 +22,9 @@ constexpr Duration kTick = std::chrono::milliseconds(100), kListingPatience = st
 constexpr Duration kPatience = std::chrono::seconds(30);
 
 int edge_to_make(const BlockTable& table) {
-  constexpr int kMostVoxels = 256;
-  int edge = std::min(table.cluster_edge(), kMostVoxels / table.geometry().block);
+  // Each leaf has a margin of its own.
+  const int most_voxels = table.tree().is_uniform() ? 256 : 64;
+  int edge = std::clamp(most_voxels / table.geometry().block, 1, table.cluster_edge());
   while (table.cluster_edge() % edge != 0) --edge;
   return edge;
 }

@@ -9,7 +9,7 @@ namespace dlvr {
 
 // The blocks that the timestep lacks, or has lost. `tick` gets the share that is saved, several times a second, and
 // throws to stop.
-Async<> derive_timestep(Context& context, Layouts& layouts, UploadTarget target, const wire::Formula& formula,
-                        std::function<Async<>(double)> tick);
+Async<> derive_timestep(Context& context, Recovery& recovery, Layouts& layouts, UploadTarget target,
+                        const wire::Formula& formula, std::function<Async<>(double)> tick);
 
 }  // namespace dlvr

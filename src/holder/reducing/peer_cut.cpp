@@ -38,11 +38,10 @@ std::shared_ptr<Errand> errand_for(const PeerCut& cut) {
   const auto errand = std::make_shared<Errand>();
   errand->sources = cut.sources;
   wire::CutBox& request = errand->request;
-  for (const BlockKey& key : cut.blocks) {
-    add_key(*request.mutable_blocks(), key);
-    errand->bytes += cut.box.part_in(cut.geometry, key.block).bytes();
-  }
-  *request.mutable_geometry() = to_wire(cut.geometry);
+  errand->bytes = cut.bytes();
+  for (const BlockKey& key : cut.blocks) add_key(*request.mutable_blocks(), key);
+  *request.mutable_geometry() = to_wire(cut.tree);
+  request.set_tier(cut.box.tier);
   request.mutable_low()->Add(cut.box.voxels.low.begin(), cut.box.voxels.low.end());
   request.mutable_high()->Add(cut.box.voxels.high.begin(), cut.box.voxels.high.end());
   request.set_grant(cut.grant);
@@ -77,6 +76,12 @@ Async<Attachment> cut_from_any(Endpoint& endpoint, std::shared_ptr<Errand> erran
 }
 
 }  // namespace
+
+size_t PeerCut::bytes() const {
+  size_t all = 0;
+  for (const BlockKey& key : blocks) all += box.part_in(tree, key.block).bytes();
+  return all;
+}
 
 Async<Attachment> cut_from_peers(Endpoint& endpoint, PeerCut cut, std::stop_token stop) {
   if (cut.sources.empty()) throw Fault(FaultKind::unavailable, "no_live_copy", "no holder of an input is up");

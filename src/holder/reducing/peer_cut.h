@@ -4,14 +4,16 @@
 
 #include "common/net/endpoint.h"
 #include "common/protocol/storage.pb.h"
-#include "common/volume/keys.h"
+#include "common/volume/block_tree.h"
 #include "common/volume/level_box.h"
 
 namespace dlvr {
 
-// The voxels in a box of some blocks, which the holder lacks and the same peers have.
+// The voxels in a box of some leaves of its tier, which the holder lacks and the same peers have.
 struct PeerCut {
-  Geometry geometry;
+  size_t bytes() const;
+
+  BlockTree tree;
   LevelBox box;
   std::vector<BlockKey> blocks;
   std::vector<wire::Source> sources;
