@@ -99,3 +99,9 @@ These still pass, but may prove nothing, because they accept a refused deletion 
   A model other than the author read both changes. No test now has leftovers and a successor of the same name together before a loss.
 - **A drain could stall.** When receipts overruled the record's time for a timestep, the holders with the losing time kept their note, and took no copies of that dataset. Replacing the note is safe only if the holder has no block from that timestep on, which the gateway cannot know.
   It now names the timestep, and the holder decides.
+
+## More seeds
+
+With 400,000 seeds in place of 5,000, the model found the old rule's loss at seed 93,767, which is too far for the suite, so a cluster test holds it. With the new rule it found something else at seed 181,611.
+Six of nine holders were drained, old images forgot that, and the six were started while the others were down. They alone confirmed a deletion. A restore then shut them out, and the dataset came back.
+Uploads already waited until the gateway had heard of every drain, and now deletions do too.
