@@ -1,8 +1,7 @@
 // What it takes a gateway to rank and cover the views of a refined star, and of a uniform volume. All blocks have the
 // same summary.
-#include <fmt/core.h>
-
 #include <CLI/CLI.hpp>
+#include <fmt/core.h>
 
 #include "gateway/placement/cubes.h"
 #include "gateway/plan/cover.h"
@@ -55,7 +54,9 @@ void measure(const BlockTree& tree, const std::vector<int>& zooms) {
   const Vec3 core = side / 2 * Vec3{{1.031, 0.983, 1.011}};
   for (const int zoom : zooms) {
     const double size = std::ldexp(side, -zoom);
-    const View view{1024, 1024, {core + size * Vec3{{2.2, 1.3, 0.9}}, core, {{0, 0, 1}}},
+    const View view{1024,
+                    1024,
+                    {core + size * Vec3{{2.2, 1.3, 0.9}}, core, {{0, 0, 1}}},
                     {Scale::linear, size, {{0.2, {0, 0, 1}, 0}, {1, {1, 1, 0}, 2}}}};
     const Time began = Clock::now();
     const Ranking ranking = timestep.facts->ranker.rank(view);

@@ -34,10 +34,7 @@ double block_length(const Geometry& geometry) {
 }
 
 Projection::Projection(const Geometry& geometry, const View& view)
-    : geometry_(geometry),
-      clip_(view.clip.value_or(Box{{{-HUGE_VAL, -HUGE_VAL, -HUGE_VAL}}, {{HUGE_VAL, HUGE_VAL, HUGE_VAL}}})),
-      camera_(view.camera.position),
-      per_length_(1 / block_length(geometry)),
+    : block_edge_(geometry.block),
       axes_(view.camera),
       perspective_(view.camera.lens == Lens::perspective),
       half_width_((view.width - 1) / 2.0 + kPixelSlack),
@@ -46,34 +43,37 @@ Projection::Projection(const Geometry& geometry, const View& view)
       last_row_(view.height - 1),
       zoom_(view.height / 2.0 / axes_.half_height * (perspective_ ? 1 : block_length(geometry))) {
   const auto side = [&](const Vec3& outward, double pixels) {
-    return perspective_ ? std::pair(pixels / zoom_ * axes_.forward - outward, 0.0)
-                        : std::pair(-1 * outward, pixels / zoom_);
+    return perspective_ ? Bound{pixels / zoom_ * axes_.forward - outward} : Bound{-1 * outward, {}, pixels / zoom_};
   };
   bounds_ = {side(axes_.right, half_width_), side(-1 * axes_.right, half_width_), side(axes_.up, half_height_),
-             side(-1 * axes_.up, half_height_), std::pair(axes_.forward, 0.0)};
-  for (int axis = 0; axis < 3; ++axis) place_grid(axis);
+             side(-1 * axes_.up, half_height_), Bound{axes_.forward}};
+  for (Bound& bound : bounds_) bound.sizes = absolute(bound.normal);
+  for (int axis = 0; axis < 3; ++axis) place_grid(geometry, view, axis);
   if (view.cut.empty()) return;
   const double length = block_length(geometry);
   cutter_.emplace(view.cut, view.camera.position, Vec3{{length, length, length}}, length);
 }
 
-void Projection::place_grid(int axis) {
-  const auto voxels = std::views::iota(0, geometry_.shape[axis]);
+void Projection::place_grid(const Geometry& geometry, const View& view, int axis) {
+  const auto plane = [&](int32_t voxel) { return geometry.origin[axis] + geometry.spacing[axis] * voxel; };
+  const auto voxels = std::views::iota(0, geometry.shape[axis]);
   const auto count = [&](const auto& holds) -> int32_t {
     return std::ranges::partition_point(voxels, holds) - voxels.begin();
   };
-  const double low = clip_.min[axis], high = clip_.max[axis] = std::max(clip_.max[axis], low);
-  const int32_t first = count([&](int32_t voxel) { return plane(axis, voxel + 1) <= low; });
-  const int32_t end = low < high ? count([&](int32_t voxel) { return plane(axis, voxel) < high; }) : 0;
+  const double low = view.clip ? view.clip->min[axis] : -HUGE_VAL, high = view.clip ? view.clip->max[axis] : HUGE_VAL;
+  const int32_t first = count([&](int32_t voxel) { return plane(voxel + 1) <= low; });
+  const int32_t end = low < high ? count([&](int32_t voxel) { return plane(voxel) < high; }) : 0;
   if (first < end) {
     voxels_.low[axis] = first, voxels_.high[axis] = end;
-    blocks_.low[axis] = first / geometry_.block, blocks_.high[axis] = (end - 1) / geometry_.block + 1;
+    blocks_.low[axis] = first / block_edge_, blocks_.high[axis] = (end - 1) / block_edge_ + 1;
   }
-  const double near = plane(axis, 0), far = plane(axis, geometry_.shape[axis]);
-  corner_[axis] = (near - camera_[axis]) * per_length_;
-  block_size_[axis] = geometry_.spacing[axis] * geometry_.block * per_length_;
-  const double reach = std::max({std::abs(near), std::abs(far), std::abs(camera_[axis])}) * per_length_;
-  slack_[axis] = kLeastSlack + kRelativeSlack * reach;
+  const double camera = view.camera.position[axis], length = block_length(geometry);
+  const double near = plane(0), far = plane(geometry.shape[axis]);
+  drawn_.min[axis] = (std::max(near, low) - camera) / length;
+  drawn_.max[axis] = (std::min(far, high) - camera) / length;
+  corner_[axis] = (near - camera) / length;
+  voxel_size_[axis] = geometry.spacing[axis] / length;
+  slack_[axis] = kLeastSlack + kRelativeSlack * std::max({std::abs(near), std::abs(far), std::abs(camera)}) / length;
 }
 
 bool Projection::is_on_edge(const TreeBox& box) const {
@@ -92,16 +92,18 @@ Ray Projection::ray(double column, double row) const {
 Ray Projection::in_grid(const Ray& ray) const {
   Ray scaled;
   for (int axis = 0; axis < 3; ++axis) {
-    scaled.start[axis] = (ray.start[axis] - corner_[axis]) / block_size_[axis];
-    scaled.direction[axis] = ray.direction[axis] / block_size_[axis];
+    scaled.start[axis] = (ray.start[axis] - corner_[axis]) / (block_edge_ * voxel_size_[axis]);
+    scaled.direction[axis] = ray.direction[axis] / (block_edge_ * voxel_size_[axis]);
   }
   return scaled;
 }
 
 bool Projection::is_outside(const Vec3& centre, const Vec3& half) const {
-  return std::ranges::any_of(bounds_, [&](const auto& bound) {
-    return dot(bound.first, centre) + dot(absolute(bound.first), half) + bound.second < 0;
-  });
+#pragma GCC unroll 5
+  for (const auto& [normal, sizes, offset] : bounds_) {
+    if (dot(normal, centre) + dot(sizes, half) + offset < 0) return true;
+  }
+  return false;
 }
 
 Projection::Corners Projection::corners_of(const Vec3& centre, const Vec3& half) const {
@@ -123,6 +125,31 @@ Projection::Corners Projection::corners_of(const Vec3& centre, const Vec3& half)
 ScreenRect Projection::rect_of(const Point& point) const {
   const double scale = 1 / point.w, column = point.x * scale + last_column_ / 2, row = point.y * scale + last_row_ / 2;
   return {column, column, row, row};
+}
+
+// Nearly all blocks take this way, so both coordinates go through it at once.
+ScreenRect Projection::rect_in_front(const Vec3& centre, const Vec3& half) const {
+  using Pair = double __attribute__((vector_size(2 * sizeof(double))));
+  const Vec3 low = centre - half;
+  std::array<Pair, 8> places{Pair{dot(axes_.right, low), -dot(axes_.up, low)}};
+  std::array<double, 8> depths{perspective_ ? dot(axes_.forward, low) : 1};
+#pragma GCC unroll 3
+  for (int axis = 0; axis < 3; ++axis) {
+    const Pair aside = 2 * half[axis] * Pair{axes_.right[axis], -axes_.up[axis]};
+    const double deeper = perspective_ ? 2 * half[axis] * axes_.forward[axis] : 0;
+#pragma GCC unroll 4
+    for (int n = 0; n < 1 << axis; ++n)
+      places[n + (1 << axis)] = places[n] + aside, depths[n + (1 << axis)] = depths[n] + deeper;
+  }
+  Pair least = places[0] / depths[0], most = least;
+#pragma GCC unroll 7
+  for (int n = 1; n < 8; ++n) {
+    const Pair place = places[n] / depths[n];
+    least = place < least ? place : least, most = place > most ? place : most;
+  }
+  const Pair middle{last_column_ / 2, last_row_ / 2};
+  least = zoom_ * least + middle, most = zoom_ * most + middle;
+  return {least[0], most[0], least[1], most[1]};
 }
 
 // Every ray that meets a box leaves it by a face, so the parts of the faces in view cover the box's pixels.
@@ -193,14 +220,10 @@ std::optional<Footprint> Projection::footprint(const TreeBox& box) const {
   }
   if (is_outside(centre, half)) return std::nullopt;
 
-  const Corners corners = corners_of(centre, half);
   const bool in_front = dot(centre, axes_.forward) > dot(half, absolute(axes_.forward)) + kLeastSlack;
-  ScreenRect whole;
-  if (in_front) {
-    for (const Point& corner : corners) whole.include(rect_of(corner));
-  }
+  const ScreenRect whole = in_front ? rect_in_front(centre, half) : ScreenRect();
   const bool small = in_front && whole.area() < kLargeShareOfPicture * (last_column_ + 1) * (last_row_ + 1);
-  const ScreenRect rect = small ? whole : rect_of_part_in_view(corners);
+  const ScreenRect rect = small ? whole : rect_of_part_in_view(corners_of(centre, half));
   Footprint footprint{{first_pixel_from(rect.left, last_column_), last_pixel_up_to(rect.right, last_column_),
                        first_pixel_from(rect.top, last_row_), last_pixel_up_to(rect.bottom, last_row_)}};
   if (footprint.rect.left > footprint.rect.right || footprint.rect.top > footprint.rect.bottom) return std::nullopt;

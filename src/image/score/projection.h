@@ -54,7 +54,7 @@ class Projection {
 
   // The plane below a voxel, moved in to the volume and the clip box.
   double face(int axis, int32_t voxel) const {
-    return (std::clamp(plane(axis, voxel), clip_.min[axis], clip_.max[axis]) - camera_[axis]) * per_length_;
+    return std::min(std::max(corner_[axis] + voxel * voxel_size_[axis], drawn_.min[axis]), drawn_.max[axis]);
   }
 
   // For a block of the tier, or a part. Nothing only if no pixel's ray can meet it.
@@ -77,33 +77,34 @@ class Projection {
     double x, y, z, w;
   };
   using Corners = std::array<Point, 8>;
+  // Rays stay where dot(normal, position) + offset >= 0.
+  struct Bound {
+    Vec3 normal, sizes{};  // The second is the first without its signs.
+    double offset = 0;
+  };
 
-  double plane(int axis, int32_t voxel) const {
-    return geometry_.origin[axis] + geometry_.spacing[axis] * std::min(voxel, geometry_.shape[axis]);
-  }
-  int32_t edge_of(const TreeBox& box) const { return geometry_.block >> (box.depth - box.tier); }
-  void place_grid(int axis);
+  int32_t edge_of(const TreeBox& box) const { return block_edge_ >> (box.depth - box.tier); }
+  void place_grid(const Geometry& geometry, const View& view, int axis);
   bool meets_a_ray(const Vec3& centre, const Vec3& half, const PixelRect& rect) const;
   bool is_outside(const Vec3& centre, const Vec3& half) const;
   Corners corners_of(const Vec3& centre, const Vec3& half) const;
   ScreenRect rect_of(const Point& point) const;
+  ScreenRect rect_in_front(const Vec3& centre, const Vec3& half) const;
   ScreenRect rect_of_part_in_view(const Corners& corners) const;
   void estimate_rays(const Vec3& centre, const Vec3& half, double share_in_view, Footprint& footprint) const;
 
-  Geometry geometry_;
-  Box clip_;
-  Vec3 camera_;
-  double per_length_;
+  int block_edge_;
   CameraAxes axes_;
   bool perspective_;
   double half_width_, half_height_;  // In pixels, to just past the outermost pixels' centres.
   double last_column_, last_row_;
-  double zoom_;                                    // Pixels for each unit of length, at depth 1 under perspective.
-  std::array<std::pair<Vec3, double>, 5> bounds_;  // Rays stay where dot(first, position) + second >= 0.
+  double zoom_;  // Pixels for each unit of length, at depth 1 under perspective.
+  std::array<Bound, 5> bounds_;
   std::optional<RayCutter> cutter_;
   IndexBox blocks_;
   IndexBox voxels_;  // Those that the clip box leaves something of.
-  Vec3 corner_, block_size_;
+  Box drawn_;        // The volume inside the clip box.
+  Vec3 corner_, voxel_size_;
   Vec3 slack_;  // More than rounding can move a face.
 };
 
