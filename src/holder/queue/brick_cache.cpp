@@ -30,8 +30,8 @@ double worth(const BrickKey& key, double uses, int form, size_t bytes) {
 
 BrickCache::Record& BrickCache::record_of(const BrickKey& key) {
   if (records_.size() > kMostUnkeptRecords + rows_[kCoded].ranks.size() + rows_[kDecoded].ranks.size())
-    std::erase_if(records_,
-                  [](const auto& entry) { return !entry.second.kept[kCoded] && !entry.second.kept[kDecoded]; });
+    boost::unordered::erase_if(
+        records_, [](const auto& entry) { return !entry.second.kept[kCoded] && !entry.second.kept[kDecoded]; });
   constexpr double kUnusedHalfLives = 8;
   if (key.bits < kEveryBit) bits_met_.insert(key.bits);
   return records_.try_emplace(key, Record{half_lives_ - kUnusedHalfLives}).first->second;
@@ -146,7 +146,10 @@ void BrickCache::forget(BrickKey item) {
   for (item.level = 0; item.level < kLevels; ++item.level) {
     for (const int bits : bits_met_) {
       item.bits = bits;
-      if (const auto node = records_.extract(item)) unlink(item, node.mapped());
+      const auto found = records_.find(item);
+      if (found == records_.end()) continue;
+      unlink(item, found->second);
+      records_.erase(found);
     }
   }
 }

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
-#include <unordered_map>
 #include <vector>
 
 #include "common/protocol/brick_key.h"
@@ -86,7 +87,7 @@ class BrickCache {
   const size_t limit_bytes_;
   std::atomic<size_t> reserved_bytes_ = 0;
   mutable std::mutex mutex_;
-  std::unordered_map<BrickKey, Record, Hash> records_;  // Also of bricks that are not kept.
+  boost::unordered_flat_map<BrickKey, Record, Hash> records_;  // Also of bricks that are not kept.
   std::vector<BrickKey>
       used_since_ranked_;  // Small bricks are many, and their order matters only once the cache is full.
   std::array<Row, 2> rows_;
