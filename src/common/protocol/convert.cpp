@@ -47,7 +47,7 @@ wire::RegionKey to_wire(const RegionKey& key) {
 }
 
 RegionKey from_wire(const wire::RegionKey& message) {
-  require_wire(message.finest() >= 1 && message.finest() <= kCoarsest, "region");
+  require_wire(message.finest() >= 0 && message.finest() <= kCoarsest, "region");
   return {from_wire(message.of()), static_cast<Level>(message.finest()), message.corner(), message.content()};
 }
 

@@ -10,6 +10,12 @@ namespace dlvr {
 // A smaller block is too little work to be worth spreading.
 constexpr int kSmallestBundledBlock = 128;
 
+// All copies of the parts may add this much to what the blocks take on disk. It leaves a little of a fifth for files.
+constexpr double kPartAllowance = 0.19;
+
+// What each copy of a part may take, as a share of what its voxels take in one copy of their block.
+constexpr double share_for_part(int copies) { return kPartAllowance * kCopies / std::max(copies, 2); }
+
 // A bundle is the same octant of up to 32 blocks that lie far apart. So the parts in a close view are in different
 // bundles, and yet a timestep has few bundles to place and to announce.
 class Bundles {

@@ -245,6 +245,7 @@ Async<wire::Inventory> Roster::take_inventory(HolderId id, wire::TakeInventory r
   member.room_bytes = reply.message.room_bytes();
   member.cache_bytes = reply.message.cache_bytes();
   member.region_bytes = reply.message.region_bytes();
+  member.part_bytes = reply.message.part_bytes();
   member.dataset_bytes = {reply.message.dataset_bytes().begin(), reply.message.dataset_bytes().end()};
   member.used_bytes = reply.message.block_bytes() + reply.message.region_bytes();
   co_return std::move(reply.message);

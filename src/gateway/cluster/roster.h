@@ -34,6 +34,7 @@ class Roster {
     Attendance attendance;
     std::optional<uint64_t> room_bytes;         // For blocks, which may push regions out. Unknown until it has told.
     uint64_t used_bytes = 0, region_bytes = 0;  // The first includes the second.
+    uint64_t part_bytes = 0;                    // The regions' bytes include these.
     std::map<DatasetId, uint64_t> dataset_bytes;
     std::optional<uint64_t> cache_bytes;
     Time room_rechecked;

@@ -4,12 +4,13 @@
 
 #include "common/base/fault.h"
 #include "common/protocol/copy.h"
+#include "common/volume/bundles.h"
 #include "gateway/placement/census.h"
 
 namespace dlvr {
 namespace {
 
-constexpr int kMaxRegionCopies = 1000;
+constexpr int kMaxRegionCopies = 1000, kMaxPartCopies = 10;
 
 // Calls `visit` with each aligned cube of `edge` blocks.
 template <class Visit>
@@ -24,8 +25,10 @@ void for_each_cell(const Geometry& geometry, int edge, Visit visit) {
 
 }  // namespace
 
-RegionCopies parse_region_copies(const std::string& text) {
-  RegionCopies copies{};
+RegionCopies parse_region_copies(const std::string& text, int64_t part_copies) {
+  if (part_copies < 0 || part_copies > kMaxPartCopies)
+    throw Fault(FaultKind::bad_input, "bad_config", "policy.part_copies must be a count from 0 to 10");
+  RegionCopies copies{static_cast<int>(part_copies)};
   char more = 0;
   if (std::sscanf(text.c_str(), "%5d,%5d,%5d %c", &copies[1], &copies[2], &copies[3], &more) != 3 ||
       std::ranges::min(copies) < 0 || std::ranges::max(copies) > kMaxRegionCopies) {
@@ -69,6 +72,10 @@ std::vector<RegionSet> region_sets(const Geometry& geometry, const RegionCopies&
     allowed_bytes -= set.copies * set.bytes;
   }
   std::erase_if(sets, [](const RegionSet& set) { return set.copies == 0; });
+  if (wanted[0] > 0 && geometry.block >= kSmallestBundledBlock) {
+    const auto bytes = static_cast<uint64_t>(share_for_part(wanted[0]) * timestep_bytes(geometry));
+    sets.push_back({0, wanted[0], Bundles(geometry).all(), bytes});
+  }
   return sets;
 }
 

@@ -30,6 +30,13 @@ TEST(RegionSets, FollowTheGrid) {
   EXPECT_THAT(outline({{1024, 1024, 1024}, 32}, {}), IsEmpty());
 }
 
+TEST(RegionSets, HaveBundlesOnlyOfLargeBlocks) {
+  using Row = std::tuple<int, int, size_t>;
+  EXPECT_THAT(outline({{256, 256, 128}, 128}, {2, 0, 0, 0}), ElementsAre(Row{0, 2, 32}));
+  EXPECT_THAT(outline({{256, 256, 128}, 64}, {2, 0, 0, 0}), IsEmpty());
+  EXPECT_THAT(outline({{8192, 8192, 8192}, 256}, {2, 0, 0, 40}), ElementsAre(Row{3, 40, 64}, Row{0, 2, 8248}));
+}
+
 TEST(RegionSets, FitTheAllowance) {
   for (const Geometry& geometry : {Geometry{{1024, 1024, 1024}, 32}, Geometry{{2048, 2048, 1}, 64},
                                    Geometry{{4000, 3, 3}, 16}, Geometry{{999, 777, 555}, 256}}) {
@@ -52,6 +59,7 @@ TEST(TimestepBytes, IsTheSumOverBlocks) {
 
 TEST(RegionCopies, AreThreeCounts) {
   EXPECT_EQ(parse_region_copies("4,10,40"), kDefault);
+  EXPECT_THROW(parse_region_copies("4,10,40", -1), Fault);
   for (const char* bad : {"", "4", "4,10", "4,10,40,1", "4,-1,3", "a,b,c", "1,1,99999999999"}) {
     EXPECT_THROW(parse_region_copies(bad), Fault) << bad;
   }

@@ -25,30 +25,34 @@ RegionSetKey key_of(const BlockTable& block_table, const RegionSet& set) {
   return {block_table.key(), set.finest, block_table.content()};
 }
 
-// A holder refuses regions once it is nine tenths full, but only after it has fetched them.
-double spare_bytes(const Roster::Member& member) {
+// In a smaller fleet, a block's own holders are already half of all.
+constexpr size_t kFewestHostsForParts = 2 * kCopies + 1;
+
+// A holder refuses regions once it is nine tenths full, but only after it has fetched them. They push out parts.
+double spare_bytes(const Roster::Member& member, Level finest) {
   if (!member.room_bytes) return HUGE_VAL;
   const double free_bytes = static_cast<double>(*member.room_bytes) - member.region_bytes;
-  return free_bytes - 0.1 * (free_bytes + member.used_bytes);
+  return free_bytes - 0.1 * (free_bytes + member.used_bytes) + (finest > 0 ? member.part_bytes : 0);
 }
 
 }  // namespace
 
 RegionDirector::RegionDirector(Context& context)
     : context_(context),
-      copies_(parse_region_copies(context.node.config().policy.region_copies)),
+      copies_(
+          parse_region_copies(context.node.config().policy.region_copies, context.node.config().policy.part_copies)),
       map_(*context.node.fleet().regions()),
-      orders_(context, std::bind_front(&RegionDirector::note_failure, this)) {
+      orders_(context, copies_[0], std::bind_front(&RegionDirector::note_failure, this)) {
   spawn(context.node.loop(), run());
 }
 
 Async<RegionProgress> RegionDirector::progress(BlockTable block_table) {
   const std::vector<RegionHost> present = hosts();
-  const size_t takers = std::ranges::count_if(present, &RegionHost::can_take);
+  const std::array takers = count_takers(present);
   const std::vector<RegionSet> sets = sets_of(block_table);
   RegionProgress progress;
   for (const RegionSet& set : sets) {
-    const size_t copies = std::min<size_t>(set.copies, takers);
+    const size_t copies = std::min<size_t>(set.copies, takers[set.finest]);
     progress.wanted += copies * set.corners.size();
     if (map_.count_copies(key_of(block_table, set)) == 0) continue;
     const RegionMap::SetSnapshot snapshot = map_.snapshot(key_of(block_table, set));
@@ -63,7 +67,7 @@ Async<RegionProgress> RegionDirector::progress(BlockTable block_table) {
 
 void RegionDirector::report(ClusterStatus& cluster) {
   const std::vector<RegionHost> present = hosts();
-  const size_t takers = std::ranges::count_if(present, &RegionHost::can_take);
+  const std::array takers = count_takers(present);
   double block_bytes = 0;
   RegionStatus& status = cluster.regions;
   std::map<DatasetId, RegionProgress> by_dataset;
@@ -73,7 +77,7 @@ void RegionDirector::report(ClusterStatus& cluster) {
     for (const RegionSet& set : sets_of(block_table)) {
       const size_t copies = map_.count_copies(key_of(block_table, set));
       status.copies += copies;
-      const size_t wanted = std::min<size_t>(set.copies, takers) * set.corners.size();
+      const size_t wanted = std::min<size_t>(set.copies, takers[set.finest]) * set.corners.size();
       status.wanted += wanted;
       by_dataset[of.dataset].built += std::min(copies, wanted);
       by_dataset[of.dataset].wanted += wanted;
@@ -132,11 +136,13 @@ Async<> RegionDirector::review(RegionSetKey key, RegionSet set, std::vector<Regi
   const double region_bytes = static_cast<double>(set.bytes) / set.corners.size();
   for (RegionHost& host : hosts) {
     const auto member = context_.roster.members().find(host.id);
-    if (member != context_.roster.members().end()) host.room = spare_bytes(member->second) / region_bytes;
+    if (member != context_.roster.members().end()) host.room = spare_bytes(member->second, key.finest) / region_bytes;
+    if (key.finest == 0 && hosts.size() < kFewestHostsForParts) host.can_take = false;
   }
   std::vector<RegionPlacement> placements;
   const RegionMap::SetSnapshot snapshot = map_.snapshot(key);
-  const BlockTable* lead = families.lead_of(key.of, context_.catalog.replica());
+  // Parts are never drawn with a second field, so they need not follow its.
+  const BlockTable* lead = key.finest == 0 ? nullptr : families.lead_of(key.of, context_.catalog.replica());
   const auto followed = lead ? std::optional(map_.snapshot(key_of(*lead, set))) : std::nullopt;
   const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
   const bool is_calm = context_.catalog.directory().repair.copies_to_make() == 0;
@@ -184,7 +190,8 @@ Async<> RegionDirector::review(RegionSetKey key, RegionSet set, std::vector<Regi
   state.is_put_off = false;
   state.tries = missing > 0 ? state.tries + 1 : 0;
   if (missing > 0) {
-    spdlog::info("making {} copies of level-{} regions of timestep {}", missing, int{key.finest}, key.of.timestep);
+    const std::string kind = key.finest == 0 ? "bundles of parts" : fmt::format("level-{} regions", int{key.finest});
+    spdlog::info("making {} copies of {} of timestep {}", missing, kind, key.of.timestep);
   }
 }
 
@@ -256,11 +263,21 @@ std::vector<RegionHost> RegionDirector::hosts() const {
   for (const auto& [id, member] : context_.roster.members()) {
     if (member.draining || member.has_failed_since(now - member.grace(context_.grace_periods()))) continue;
     const auto avoided = avoided_until_.find(id);
-    const bool can_take = member.is_live() && map_.has_heard(id) && spare_bytes(member) > 0 &&
+    const bool can_take = member.is_live() && map_.has_heard(id) && spare_bytes(member, kCoarsest) > 0 &&
                           (avoided == avoided_until_.end() || avoided->second < now);
     hosts.push_back({id, member.group, weight.of(member.speed()), can_take, member.has_been_up_since(grace_began)});
   }
   return hosts;
+}
+
+std::array<size_t, kLevels> RegionDirector::count_takers(std::span<const RegionHost> hosts) const {
+  std::array<size_t, kLevels> takers{};
+  takers.fill(std::ranges::count_if(hosts, &RegionHost::can_take));
+  const auto takes_parts = [&](const RegionHost& host) {
+    return host.can_take && spare_bytes(*context_.roster.find(host.id), 0) > 0;
+  };
+  takers[0] = hosts.size() < kFewestHostsForParts ? 0 : std::ranges::count_if(hosts, takes_parts);
+  return takers;
 }
 
 }  // namespace dlvr

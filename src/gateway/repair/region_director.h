@@ -14,11 +14,12 @@ struct RegionProgress {
   uint64_t built = 0, wanted = 0;
 };
 
-// Keeps the coarse regions of every ready timestep on their number of holders. Every gateway hears what the holders
-// announce, and the one that directs repair acts on it. Nothing is recorded, so another can take over at any time.
+// Keeps the coarse regions and the bundles of every ready timestep on their number of holders. Every gateway hears what
+// the holders announce, and the one that directs repair acts on it. Nothing is recorded, so another can take over at
+// any time.
 class RegionDirector {
  public:
-  // Throws a Fault if policy.region_copies is malformed.
+  // Throws a Fault if policy.region_copies or policy.part_copies is malformed.
   explicit RegionDirector(Context& context);
 
   Async<RegionProgress> progress(BlockTable block_table);
@@ -43,6 +44,8 @@ class RegionDirector {
   std::vector<RegionSetKey> due_sets(Time now);
   const RegionSet* wanted(const RegionSetKey& key);
   std::vector<RegionHost> hosts() const;
+  // By finest level: how many of them could take a copy.
+  std::array<size_t, kLevels> count_takers(std::span<const RegionHost> hosts) const;
 
   Context& context_;
   const RegionCopies copies_;

@@ -3,6 +3,7 @@
 #include "common/net/time_slice.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
+#include "common/volume/bundles.h"
 
 namespace dlvr {
 namespace {
@@ -27,10 +28,25 @@ void add_sources(const Roster& roster, std::span<const HolderId> ids, std::set<H
   for (const Roster::Member* member : members) *sources.Add() = roster.source(member->id());
 }
 
+std::vector<BlockId> blocks_in(const Geometry& geometry, const RegionKey& region) {
+  if (region.is_bundle()) return Bundles(geometry).blocks_in(region.corner);
+  const IndexBox box = blocks_of(geometry, region);
+  std::vector<BlockId> blocks(box.count());
+  for (int64_t n = 0; n < box.count(); ++n) blocks[n] = geometry.block_id(box.at(n));
+  return blocks;
+}
+
+// As floats.
+uint64_t bytes_of(const Geometry& geometry, const RegionKey& region) {
+  if (!region.is_bundle()) return stored_bytes(geometry, blocks_of(geometry, region), region.finest);
+  return blocks_in(geometry, region).size() * stored_bytes(geometry, IndexBox::of({0, 0, 0})) / 8;
+}
+
 }  // namespace
 
-RegionOrders::RegionOrders(Context& context, std::function<void(const RegionOrder&, const Fault&)> on_failure)
-    : context_(context), on_failure_(std::move(on_failure)) {
+RegionOrders::RegionOrders(Context& context, int part_copies,
+                           std::function<void(const RegionOrder&, const Fault&)> on_failure)
+    : context_(context), part_copies_(part_copies), on_failure_(std::move(on_failure)) {
   spawn(context.node.loop(), keep_dispatching());
 }
 
@@ -86,8 +102,7 @@ Async<> RegionOrders::carry_out(RegionOrder order) {
   }
   const Geometry& geometry = block_table->geometry();
   // Twice, so that the target has time to give up on one source and try another.
-  const Duration timeout =
-      2 * transfer_time(stored_bytes(geometry, blocks_of(geometry, order.region), order.region.finest));
+  const Duration timeout = 2 * transfer_time(bytes_of(geometry, order.region));
   if (order.source) {
     wire::CopyRegion request = copy_request(order, *block_table);
     co_await context_.roster.call<wire::Stored>(order.target, std::move(request), Lane::bulk, timeout);
@@ -106,11 +121,10 @@ wire::BuildRegion RegionOrders::build_request(const RegionOrder& order, const Bl
   *request.mutable_region() = to_wire(order.region);
   *request.mutable_geometry() = to_wire(block_table.geometry());
   request.set_grant(context_.grant(order.region.of, wire::StorageGrant::READ));
-  const IndexBox blocks = blocks_of(block_table.geometry(), order.region);
+  request.set_copies(part_copies_);
   std::set<HolderId> dialled{order.target};
   std::map<Replicas, wire::SourcedBlocks*> parts;
-  for (int64_t n = 0; n < blocks.count(); ++n) {
-    const BlockId block = block_table.geometry().block_id(blocks.at(n));
+  for (const BlockId block : blocks_in(block_table.geometry(), order.region)) {
     const Replicas& replicas = block_table.replicas()[block];
     wire::SourcedBlocks*& part = parts[replicas];
     if (!part) {

@@ -10,7 +10,7 @@ namespace dlvr {
 class RegionOrders {
  public:
   // `on_failure` hears of each copy that could not be made.
-  RegionOrders(Context& context, std::function<void(const RegionOrder&, const Fault&)> on_failure);
+  RegionOrders(Context& context, int part_copies, std::function<void(const RegionOrder&, const Fault&)> on_failure);
 
   // Call dispatch() after adding to it.
   RegionQueue& queue() { return queue_; }
@@ -28,6 +28,7 @@ class RegionOrders {
   wire::CopyRegion copy_request(const RegionOrder& order, const BlockTable& block_table);
 
   Context& context_;
+  const int part_copies_;
   std::function<void(const RegionOrder&, const Fault&)> on_failure_;
   RegionQueue queue_;
   bool must_dispatch_ = false;

@@ -233,6 +233,7 @@ void DrawService::cancel(const ConnectionPtr& from, const wire::Cancel& message)
 
 // Sketches are drawn from the largest regions. If not all fit, holders should not all keep the same ones.
 void DrawService::warm(std::vector<RegionKey> regions) {
+  std::erase_if(regions, std::mem_fn(&RegionKey::is_bundle));
   std::ranges::shuffle(regions, std::mt19937_64(random_id()));
   std::ranges::stable_sort(regions, std::greater(), &RegionKey::finest);
   draw_threads_.with_queue([&](DrawQueue& queue) {

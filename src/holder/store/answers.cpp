@@ -130,6 +130,7 @@ wire::Inventory take_inventory(const Store& store, const wire::TakeInventory& re
   const StoreUsage usage = store.usage();
   inventory.set_block_bytes(usage.block_bytes);
   inventory.set_region_bytes(usage.region_bytes);
+  inventory.set_part_bytes(usage.part_bytes);
   inventory.mutable_dataset_bytes()->insert(usage.dataset_bytes.begin(), usage.dataset_bytes.end());
   // They count for no bytes, but must go when their dataset is deleted.
   for (const DatasetId dataset : store.datasets_with_damage()) inventory.mutable_dataset_bytes()->insert({dataset, 0});

@@ -60,14 +60,16 @@ void require_each_block_once(const wire::BuildRegion& order, const Geometry& geo
   require_wire(std::ssize(seen) == blocks.count(), "list of parts");
 }
 
-Fault no_source() { return {FaultKind::unavailable, "no_source", "no holder could give the blocks that it needs"}; }
-
 // The fingerprint does not cover the index, and a new copy will outlast its source.
 void check_index(const CodedCopy& coded, BlockId /*block*/, const Voxels& level) {
   check_ranges(level.box, coded.checksums()[level.level], coded.levels()[level.level], level.values);
 }
 
 }  // namespace
+
+Fault Copier::no_source() {
+  return {FaultKind::unavailable, "no_source", "no holder could give the blocks that it needs"};
+}
 
 Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order, std::stop_token stop) {
   wire::Lacking lacking;
@@ -134,6 +136,7 @@ Async<wire::MadeBlocks> Copier::duplicate(const wire::CopyBlocks& order, std::st
 
 Async<> Copier::build(const wire::BuildRegion& order, std::stop_token stop) {
   const RegionKey region = from_wire(order.region());
+  if (region.is_bundle()) co_return co_await build_bundle(order, stop);
   const Geometry geometry = from_wire(order.geometry());
   validate(geometry, region);
   if (workers_.store.has(region)) co_return;
@@ -162,6 +165,7 @@ Async<> Copier::build(const wire::BuildRegion& order, std::stop_token stop) {
 
 Async<> Copier::copy(const wire::CopyRegion& order, std::stop_token stop) {
   const RegionKey region = from_wire(order.region());
+  if (region.is_bundle()) co_return co_await copy_bundle(order, stop);
   const Geometry geometry = from_wire(order.geometry());
   validate(geometry, region);
   const IndexBox blocks = blocks_of(geometry, region);
@@ -275,5 +279,7 @@ Async<std::optional<Parcel<Reply>>> Copier::ask(const wire::Source& source, cons
     co_return std::nullopt;
   }
 }
+
+template Async<std::optional<Parcel<wire::PartCopies>>> Copier::ask(const wire::Source&, const Protobuf&, uint64_t);
 
 }  // namespace dlvr

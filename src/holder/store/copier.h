@@ -4,11 +4,12 @@
 
 #include "common/protocol/derivation.pb.h"
 #include "holder/store/new_block_room.h"
+#include "holder/store/part_copies.h"
 #include "holder/store/workers.h"
 
 namespace dlvr {
 
-// Brings blocks and regions from other holders to this one. storage.proto and derivation.proto describe the calls.
+// Brings blocks, regions and bundles from other holders. storage.proto and derivation.proto describe the calls.
 class Copier {
  public:
   Copier(Endpoint& endpoint, StorageWorkers& workers, NewBlockRoom& memory)
@@ -33,6 +34,13 @@ class Copier {
   };
   using Sources = google::protobuf::RepeatedPtrField<wire::Source>;
 
+  static Fault no_source();
+
+  Async<> build_bundle(const wire::BuildRegion& order, std::stop_token stop);
+  Async<> copy_bundle(const wire::CopyRegion& order, std::stop_token stop);
+  // False if the answer is not what was asked for.
+  Async<bool> add_to(BundleDraft& draft, std::span<const BlockId> blocks, const Parcel<wire::PartCopies>& answer);
+
   // Moves the blocks that the answer truly holds out of `keys`. What follows a bad one is ignored.
   static void take_wanted(const Gathering& gathering, const Parcel<wire::BlockCopies>& answer,
                           std::vector<BlockKey>& keys);
@@ -42,9 +50,11 @@ class Copier {
   Async<std::vector<BlockKey>> gather_batch(const Gathering& gathering, std::vector<BlockKey> keys,
                                             const wire::Source& source);
 
-  // These give nothing if the source fails in any way. The first also takes this holder as the source.
+  // These give nothing if the source fails in any way. The first two also take this holder as the source.
   Async<std::optional<Parcel<wire::BlockCopies>>> read(const wire::Source& source, const wire::ReadBlocks& request,
                                                        uint64_t bytes);
+  Async<std::optional<Parcel<wire::PartCopies>>> cut(const wire::Source& source, const wire::CutPart& request,
+                                                     uint64_t bytes);
   template <class Reply>
   Async<std::optional<Parcel<Reply>>> ask(const wire::Source& source, const Protobuf& request, uint64_t bytes);
 

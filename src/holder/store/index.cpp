@@ -1,12 +1,29 @@
 #include "holder/store/index.h"
 
+#include <ranges>
 #include <unordered_set>
+
+#include "common/volume/bundles.h"
 
 namespace dlvr {
 
 ItemKey::ItemKey(const TimestepKey& of, const PackItem& item)
     : ItemKey(item.finest == 0 ? ItemKey(BlockKey{of, item.id, fingerprint_of(item.checksums)})
                                : ItemKey(item.region(of))) {}
+
+ItemKey::ItemKey(const PackTable& table, size_t slot) : ItemKey(table.of, table.items[slot]) {
+  if (slot == 0 || !table.is_bundle()) return;
+  const RegionKey bundle = table.items.front().region(of);
+  *this = PartKey{of, id, Bundles::octant_of(bundle.corner), bundle.content};
+}
+
+std::vector<ItemKey> keys_kept_with(const PackTable& table, size_t slot) {
+  if (!table.is_bundle()) return {ItemKey(table, slot)};
+  std::vector<ItemKey> keys;
+  keys.reserve(table.items.size());
+  for (size_t n = 0; n < table.items.size(); ++n) keys.emplace_back(table, n);
+  return keys;
+}
 
 std::optional<StoreIndex::Place> StoreIndex::find(const ItemKey& key) const {
   const std::lock_guard lock(mutex_);
@@ -18,7 +35,7 @@ std::vector<BlockKey> StoreIndex::blocks() const {
   const std::lock_guard lock(mutex_);
   std::vector<BlockKey> keys;
   for (const auto& [key, place] : index_) {
-    if (key.finest == 0) keys.push_back(key.as_block());
+    if (key.is_block()) keys.push_back(key.as_block());
   }
   return keys;
 }
@@ -27,9 +44,15 @@ std::vector<RegionKey> StoreIndex::regions() const {
   const std::lock_guard lock(mutex_);
   std::vector<RegionKey> keys;
   for (const auto& [key, place] : index_) {
-    if (key.finest > 0 && !place.withdrawn) keys.push_back(key.as_region());
+    if (key.finest > 0 && !place.withdrawn) keys.push_back(place.item().region(key.of));
   }
   return keys;
+}
+
+std::vector<ItemKey> StoreIndex::items() const {
+  const std::lock_guard lock(mutex_);
+  const auto keys = std::views::keys(index_);
+  return {keys.begin(), keys.end()};
 }
 
 StoreUsage StoreIndex::usage() const {
@@ -93,17 +116,18 @@ std::vector<StoreIndex::Place> StoreIndex::admit(const std::shared_ptr<Pack>& pa
   // Twins, left by two writers of one item, and dropped items, since a crash may have come before their holes.
   std::vector<Place> unwanted;
   StoreChange change;
+  const bool is_refused = pack->table.is_bundle() && !is_welcome(*pack);
   for (size_t slot = 0; slot < pack->flags.size(); ++slot) {
     const Place place{pack, slot, now};
-    const ItemKey key(pack->table.of, place.item());
-    if (pack->flags[slot] == Pack::kDropped) {
+    const ItemKey key(pack->table, slot);
+    if (is_refused || pack->flags[slot] == Pack::kDropped) {
       unwanted.push_back(place);
     } else if (pack->flags[slot] != Pack::kListed) {
       withheld_.emplace(key, place);
     } else if (const auto [old, added] = index_.emplace(key, place); added) {
       count_bytes(key, place.bytes());
       take_withheld(key, unwanted);
-      if (key.finest > 0) change.regions_added.push_back(key.as_region());
+      if (key.finest > 0) change.regions_added.push_back(place.item().region(key.of));
     } else {
       old->second.recent = std::max(old->second.recent, now);
       unwanted.push_back(choose_twin(key, old->second, place));
@@ -111,6 +135,13 @@ std::vector<StoreIndex::Place> StoreIndex::admit(const std::shared_ptr<Pack>& pa
   }
   if (!change.regions_added.empty()) announce(change);
   return unwanted;
+}
+
+// Twins may differ in their bits, so the parts of two are never mixed.
+bool StoreIndex::is_welcome(const Pack& bundle) const {
+  return std::ranges::count(bundle.flags, Pack::kListed) == std::ssize(bundle.flags) &&
+         std::ranges::none_of(keys_kept_with(bundle.table, 0),
+                              [&](const ItemKey& key) { return index_.contains(key); });
 }
 
 std::vector<StoreIndex::Place> StoreIndex::admit_converted(const std::shared_ptr<Pack>& pack) {
@@ -170,8 +201,10 @@ std::vector<StoreIndex::Place> StoreIndex::remove_if(std::span<const ItemKey> ke
     const auto found = index_.find(key);
     take_withheld(key, removed);
     if (found == index_.end() || !wanted(found->second)) continue;
-    removed.push_back(found->second);
-    unlist(found, change);
+    for (const ItemKey& each : keys_kept_with(found->second.pack->table, found->second.slot)) {
+      removed.push_back(index_.at(each));
+      unlist(each, change);
+    }
   }
   if (!removed.empty()) announce(change);
   return removed;
@@ -182,25 +215,28 @@ bool StoreIndex::withhold(const ItemKey& key, const Place& place) {
   const auto found = index_.find(key);
   if (found == index_.end() || found->second.pack != place.pack) return false;
   StoreChange change{.damage = true};
-  withheld_.emplace(key, place);
-  unlist(found, change);
+  for (const ItemKey& each : keys_kept_with(place.pack->table, place.slot)) {
+    withheld_.emplace(each, index_.at(each));
+    unlist(each, change);
+  }
   ++usage_.damaged_copies;
   announce(change);
   return true;
 }
 
 void StoreIndex::count_bytes(const ItemKey& key, int64_t change) {
-  (key.finest == 0 ? usage_.block_bytes : usage_.region_bytes) += change;
+  (key.is_block() ? usage_.block_bytes : usage_.region_bytes) += change;
+  if (key.part != kWholeBlock) usage_.part_bytes += change;
   usage_.dataset_bytes[key.of.dataset] += change;
   if (usage_.dataset_bytes[key.of.dataset] == 0) usage_.dataset_bytes.erase(key.of.dataset);
 }
 
-void StoreIndex::unlist(std::map<ItemKey, Place>::iterator found, StoreChange& change) {
-  const auto& [key, place] = *found;
+void StoreIndex::unlist(const ItemKey& key, StoreChange& change) {
+  const Place place = std::move(index_.extract(key).mapped());
   count_bytes(key, -static_cast<int64_t>(place.bytes()));
-  if (key.finest == 0) change.blocks_removed.push_back(key.as_block());
-  if (key.finest > 0) change.regions_removed.push_back(key.as_region());
-  index_.erase(found);
+  if (key.is_block()) change.blocks_removed.push_back(key.as_block());
+  if (key.finest > 0) change.regions_removed.push_back(place.item().region(key.of));
+  if (key.part != kWholeBlock) change.parts_removed.push_back({key.of, key.id, key.part, key.fingerprint});
 }
 
 void StoreIndex::take_withheld(const ItemKey& key, std::vector<Place>& places) {

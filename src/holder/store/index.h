@@ -16,34 +16,46 @@ namespace dlvr {
 struct StoreChange {
   std::vector<RegionKey> regions_added, regions_removed;
   std::vector<BlockKey> blocks_removed;
+  std::vector<PartKey> parts_removed;
   bool damage = false;  // The removed ones were found damaged or gone, and not dropped on purpose.
 };
 
 struct StoreUsage {
   uint64_t items = 0;
   uint64_t block_bytes = 0, region_bytes = 0;
+  uint64_t part_bytes = 0;                      // The regions' bytes include these.
   uint64_t damaged_copies = 0;                  // Found since the start.
   std::map<DatasetId, uint64_t> dataset_bytes;  // Blocks and regions together.
 };
 
-// A block or a region. Keys sort by timestep, with its blocks first.
+// A block, a region, a bundle or one of its parts. Keys sort by timestep.
 struct ItemKey {
   ItemKey() = default;
   ItemKey(const BlockKey& key) : of(key.of), id(key.block), fingerprint(key.fingerprint) {}
-  ItemKey(const RegionKey& key) : of(key.of), finest(key.finest), id(key.corner), fingerprint(key.content) {}
+  ItemKey(const RegionKey& key)
+      : of(key.of), finest(key.is_bundle() ? kLevels : key.finest), id(key.corner), fingerprint(key.content) {}
+  ItemKey(const PartKey& key)
+      : of(key.of), part(static_cast<Part>(key.octant)), id(key.block), fingerprint(key.content) {}
+  // Not for a part.
   ItemKey(const TimestepKey& of, const PackItem& item);
+  ItemKey(const PackTable& table, size_t slot);
+  // All else is only a cache.
+  bool is_block() const { return finest == 0 && part == kWholeBlock; }
   BlockKey as_block() const { return {of, id, fingerprint}; }
-  RegionKey as_region() const { return {of, finest, id, fingerprint}; }
   auto operator<=>(const ItemKey&) const = default;
 
   TimestepKey of;
-  Level finest = 0;
+  Level finest = 0;  // As in PackItem.
+  Part part = kWholeBlock;
   BlockId id = 0;
   Fingerprint fingerprint = 0;
 };
 
+// The item itself, or all that its bundle has.
+std::vector<ItemKey> keys_kept_with(const PackTable& table, size_t slot);
+
 // Which items a store has, and in which packs. Thread-safe, and touches no disk. Store describes the calls that it
-// passes on.
+// passes on. A bundle and its parts are listed all together or not at all.
 class StoreIndex {
  public:
   struct Place {
@@ -61,6 +73,7 @@ class StoreIndex {
   std::optional<Place> find(const ItemKey& key) const;
   std::vector<BlockKey> blocks() const;
   std::vector<RegionKey> regions() const;
+  std::vector<ItemKey> items() const;
   std::vector<ItemKey> items_of(DatasetId dataset) const;
   std::set<DatasetId> datasets_withheld() const;
   std::vector<std::shared_ptr<Pack>> packs_to_list() const;
@@ -90,7 +103,8 @@ class StoreIndex {
   void count_bytes(const ItemKey& key, int64_t change);
   // Keeps the converted one of two copies, or else the listed one. Gives the other.
   Place choose_twin(const ItemKey& key, Place& listed, Place other);
-  void unlist(std::map<ItemKey, Place>::iterator found, StoreChange& change);
+  void unlist(const ItemKey& key, StoreChange& change);
+  bool is_welcome(const Pack& bundle) const;
   void take_withheld(const ItemKey& key, std::vector<Place>& places);
   void announce(const StoreChange& change) const;
 

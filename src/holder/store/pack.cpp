@@ -7,12 +7,14 @@
 #include <numeric>
 
 #include "common/base/fault.h"
+#include "common/view/bits.h"
+#include "common/volume/bundles.h"
 
 namespace dlvr {
 namespace {
 
 constexpr std::array<char, 4> kMagic{'D', 'L', 'V', 'P'}, kLeavesMagic{'D', 'L', 'V', 'L'};
-constexpr std::string_view kBlocksSuffix = ".blocks", kRegionSuffix = ".region";
+constexpr std::string_view kBlocksSuffix = ".blocks", kRegionSuffix = ".region", kBundleSuffix = ".parts";
 
 // Version 2 adds a region's content, version 3 has tiles, and version 4 has their bits in sections.
 constexpr uint32_t kRawBlocksVersion = 1, kRawRegionVersion = 2, kDitheredVersion = 3, kTiledVersion = 4;
@@ -55,6 +57,19 @@ IndexBox blocks_in(const PackTable& table, const PackItem& item) {
   return blocks_of(table.geometry, item.region(table.of));
 }
 
+TreeBox part_in(const PackTable& bundle, const PackItem& item) {
+  return TreeBox::block(bundle.geometry.block_at(item.id)).octant(Bundles::octant_of(bundle.items.front().id));
+}
+
+bool is_sound_bundle(const PackTable& table) {
+  const auto is_part = [&](const PackItem& item) {
+    return item.finest == 0 && item.id < table.geometry.block_count() &&
+           !is_empty(BlockTree(table.geometry).voxels_of(part_in(table, item)));
+  };
+  return table.tiled && table.tree == 0 && table.items.front().checksums[1] < kEveryBit &&
+         std::ranges::all_of(std::span(table.items).subspan(1), is_part);
+}
+
 bool makes_sense(const PackTable& table) {
   try {
     validate(table.geometry);
@@ -65,7 +80,8 @@ bool makes_sense(const PackTable& table) {
   if (!table.leaves.empty() && (table.tree == 0 || !table.is_current() || !std::ranges::all_of(table.leaves, is_leaf)))
     return false;
   const int64_t ids = table.tree == 0 ? table.geometry.block_count() : kMaxBlocksPerTimestep;
-  return std::ranges::all_of(table.items, [&](const PackItem& item) {
+  if (table.is_bundle() && !is_sound_bundle(table)) return false;
+  return std::ranges::all_of(std::span(table.items).subspan(table.is_bundle()), [&](const PackItem& item) {
     constexpr uint32_t kMostCodedBytes = 128 << 20;
     return item.id < ids && item.finest >= 0 && item.finest < kLevels &&
            std::ranges::max(item.coded_bytes) <= kMostCodedBytes;
@@ -79,7 +95,17 @@ PackItem PackItem::of_region(const RegionKey& region, LevelChecksums checksums) 
   return {region.corner, region.finest, checksums};
 }
 
+PackItem PackItem::of_bundle(const RegionKey& bundle) {
+  return {bundle.corner, kLevels, {bundle.content, static_cast<uint64_t>(bundle.bits)}};
+}
+
+RegionKey PackItem::region(const TimestepKey& of) const {
+  if (is_bundle()) return {of, 0, id, checksums[0], static_cast<int8_t>(checksums[1])};
+  return {of, static_cast<Level>(finest), id, checksums[0]};
+}
+
 IndexBox PackTable::box(size_t slot, Level level) const {
+  if (is_bundle()) return BlockTree(geometry).voxels_of(part_in(*this, items[slot]), level, kBorder);
   if (tree != 0) return BlockTree(geometry).voxels_of(leaves[slot], level, kBorder);
   return stored_box(geometry, blocks_in(*this, items[slot]), level);
 }
@@ -145,12 +171,16 @@ std::optional<PackTable> decode_table(std::span<const std::byte> bytes) {
 }
 
 std::string pack_name(const std::string& stem, const PackTable& table) {
-  const std::string_view suffix = table.items.front().finest == 0 ? kBlocksSuffix : kRegionSuffix;
+  const std::string_view suffix = table.is_bundle()                 ? kBundleSuffix
+                                  : table.items.front().finest == 0 ? kBlocksSuffix
+                                                                    : kRegionSuffix;
   if (!table.fits_in_name()) return fmt::format("{}{}", stem, suffix);
   return fmt::format("{}.{:02x}{}", stem, fmt::join(encode(table), ""), suffix);
 }
 
-bool is_pack_name(std::string_view name) { return name.ends_with(kBlocksSuffix) || name.ends_with(kRegionSuffix); }
+bool is_pack_name(std::string_view name) {
+  return name.ends_with(kBlocksSuffix) || name.ends_with(kRegionSuffix) || name.ends_with(kBundleSuffix);
+}
 
 std::optional<PackTable> table_in_name(std::string_view name) {
   name.remove_prefix(name.find('.') + 1);

@@ -1,4 +1,5 @@
-// The format of a pack: one file with the blocks of one batch, or with one region. See docs/internals/formats.md.
+// The format of a pack: one file with the blocks of one batch, or with one region or bundle.
+// See docs/internals/formats.md.
 #pragma once
 
 #include <optional>
@@ -13,10 +14,13 @@ namespace dlvr {
 constexpr uint32_t kMaxPackItems = 4096;
 
 // A block (finest is 0) or a region (id is its corner, and its content stands in for the checksum of level 0).
+// A bundle is an item with no levels, which is followed by its parts, written as their blocks would be.
 struct PackItem {
   // `checksums` are those of the region's levels.
   static PackItem of_region(const RegionKey& region, LevelChecksums checksums);
-  RegionKey region(const TimestepKey& of) const { return {of, static_cast<Level>(finest), id, checksums[0]}; }
+  static PackItem of_bundle(const RegionKey& bundle);
+  bool is_bundle() const { return finest == kLevels; }
+  RegionKey region(const TimestepKey& of) const;
 
   BlockId id = 0;
   int32_t finest = 0;
@@ -42,6 +46,7 @@ struct PackTable {
     return geometry.shape == other.geometry().shape && geometry.block == other.geometry().block &&
            tree == other.digest();
   }
+  bool is_bundle() const { return items.front().is_bundle(); }
   // The voxels that one level of an item covers, in its own tier.
   IndexBox box(size_t slot, Level level) const;
   // Otherwise a holder that starts must open the pack, or find it in the listing.

@@ -27,8 +27,7 @@ std::vector<ItemKey> items_in(const Store& store, uint32_t slice) {
   const auto add = [&](const ItemKey& key) {
     if (scramble(key.fingerprint + scramble(key.id) + key.of.timestep) % kSlices == slice) items.push_back(key);
   };
-  std::ranges::for_each(store.blocks(), add);
-  std::ranges::for_each(store.regions(), add);
+  std::ranges::for_each(store.items(), add);
   return items;
 }
 

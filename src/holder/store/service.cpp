@@ -14,6 +14,7 @@
 #include "holder/store/evidence_service.h"
 #include "holder/store/loader_heartbeat.h"
 #include "holder/store/lost_token_notes.h"
+#include "holder/store/part_copies.h"
 #include "holder/store/revocation_board.h"
 #include "holder/store/scrub.h"
 #include "holder/store/withdrawals.h"
@@ -66,6 +67,8 @@ class StorageService::Parts {
       cutter_.calls().stop(in.from, in.message.id());
     });
     serve({Role::gateway, Role::holder}, &Parts::read_region);
+    serve(Role::holder, &Parts::cut_part, Lane::bulk);
+    serve(Role::holder, &Parts::read_bundle, Lane::bulk);
     serve(Role::gateway, &Parts::confirm);
     serve(Role::gateway, &Parts::read_back);
     serve(Role::gateway, &Parts::inventory);
@@ -149,10 +152,23 @@ class StorageService::Parts {
 
   Async<Parcel<wire::RegionCopy>> read_region(Incoming<wire::ReadRegion> call) {
     co_await require_right(call, call.message.region().of(), wire::StorageGrant::READ);
+    require_wire(!from_wire(call.message.region()).is_bundle(), "region");
     const auto work = unless_stopped(call.stop, [&] { return dlvr::read_region(store_, call.message); });
     const RegionKey region = from_wire(call.message.region());
     co_return co_await answers_.admit(call.from, store_.bytes_of(region, region.finest, kCoarsest),
                                       workers_.read(work));
+  }
+
+  Async<Parcel<wire::PartCopies>> cut_part(Incoming<wire::CutPart> call) {
+    co_await require_right(call, call.message.block().of(), wire::StorageGrant::READ);
+    const auto work = unless_stopped(call.stop, [&] { return dlvr::cut_part(store_, call.message, workers_.pace); });
+    co_return co_await answers_.admit(call.from, bytes_to_cut(call.message), workers_.read(work));
+  }
+
+  Async<Parcel<wire::PartCopies>> read_bundle(Incoming<wire::ReadBundle> call) {
+    co_await require_right(call, call.message.bundle().of(), wire::StorageGrant::READ);
+    const auto work = unless_stopped(call.stop, [&] { return dlvr::read_bundle(store_, call.message); });
+    co_return co_await answers_.admit(call.from, bytes_to_read(store_, call.message), workers_.read(work));
   }
 
   Async<Parcel<wire::Lacking>> confirm(Incoming<wire::ConfirmBlocks> call) {
@@ -244,11 +260,15 @@ class StorageService::Parts {
     const auto wanted_bytes = [this] {
       return static_cast<double>(store_.usage().block_bytes) - static_cast<double>(evidence_.set_aside_bytes());
     };
+    const auto region_bytes = [this] {
+      const StoreUsage usage = store_.usage();
+      return usage.region_bytes - usage.part_bytes;
+    };
     metrics.gauge("dlvr_stored_bytes", stored_help, wanted_bytes, R"(kind="blocks")");
     metrics.gauge(
         "dlvr_stored_bytes", stored_help, [this] { return evidence_.set_aside_bytes(); }, R"(kind="set_aside")");
-    metrics.gauge(
-        "dlvr_stored_bytes", stored_help, [this] { return store_.usage().region_bytes; }, R"(kind="regions")");
+    metrics.gauge("dlvr_stored_bytes", stored_help, region_bytes, R"(kind="regions")");
+    metrics.gauge("dlvr_stored_bytes", stored_help, [this] { return store_.usage().part_bytes; }, R"(kind="parts")");
     metrics.gauge("dlvr_room_bytes", "What the holder can still take.", [this] { return store_.room_bytes(); });
     metrics.gauge("dlvr_damaged_copies", "Copies found damaged or gone since the start.",
                   [this] { return store_.usage().damaged_copies; });

@@ -12,7 +12,7 @@
 #include "common/tiles/tile_index.h"
 #include "holder/store/copier.h"
 #include "holder/store/note_file.h"
-#include "holder/store/sample_blocks.h"
+#include "holder/store/sample_parts.h"
 
 namespace dlvr {
 namespace {
@@ -243,6 +243,33 @@ TEST_F(StorageServiceTest, ABuiltAndCopiedRegionEqualsTheWholeVolumesLevels) {
     }
     EXPECT_FALSE(c.store.has(RegionKey{region.of, region.finest, region.corner, region.content + 1}));
     EXPECT_THAT([&] { c.store.read(region, 0); }, fails_as(FaultKind::not_found));
+  }
+}
+
+TEST_F(StorageServiceTest, ABundleGetsTheBitsThatFitItsAllowanceAndIsCopiedWithThem) {
+  // Noise in 21 bits, noise in 13, and a constant whose index alone is too large.
+  for (const auto& [spread, bits] : {std::pair(0.24F, 6), {0.0009F, 12}, {0.F, 0}}) {
+    const RoughBlock block(spread);
+    block.put_in(a.store);
+    const RegionKey bundle{kSampleTimestep, 0, 1, block.key.fingerprint};
+    auto build = order<wire::BuildRegion>();
+    auto copy = order<wire::CopyRegion>();
+    *build.mutable_region() = *copy.mutable_region() = to_wire(bundle);
+    *build.mutable_geometry() = *copy.mutable_geometry() = to_wire(block.geometry);
+    EXPECT_THAT([&] { call(gateway, b, build); }, fails_as(FaultKind::bad_input));
+    build.set_copies(2);
+    add_key(*build.add_parts()->mutable_blocks(), block.key);
+    for (const TestHolder* source : {&b, &c, &a}) *build.mutable_parts(0)->add_sources() = source->source;
+    *copy.add_sources() = a.source;
+    *copy.add_sources() = b.source;
+    EXPECT_THAT([&] { call(gateway, c, copy); }, fails_as(FaultKind::unavailable));
+    call(gateway, b, build);
+    call(gateway, c, copy);
+
+    EXPECT_TRUE(c.store.has(bundle));
+    const PartKey part{kSampleTimestep, 0, 1, bundle.content};
+    EXPECT_EQ(c.store.bits_of(part), bits);
+    EXPECT_LE(2 * c.store.bytes_of(part, 0, kCoarsest), 0.2 * 3 * a.store.bytes_of(block.key, 0, kCoarsest) * 48 / 112);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "common/base/check.h"
 #include "common/base/huge_pages.h"
 #include "common/tiles/coded_level.h"
+#include "common/view/bits.h"
 #include "holder/store/disk_faults.h"
 
 namespace dlvr {
@@ -101,6 +102,20 @@ uint64_t Store::tree_of(const ItemKey& key) const {
   return place ? place->pack->table.tree : 0;
 }
 
+std::vector<ItemKey> Store::parts_of(const RegionKey& bundle) const {
+  const std::optional<Place> place = index_.find(bundle);
+  if (!place) return {};
+  const std::vector<ItemKey> keys = keys_kept_with(place->pack->table, place->slot);
+  return {keys.begin() + 1, keys.end()};
+}
+
+int Store::bits_of(const ItemKey& key) const {
+  const std::optional<Place> place = index_.find(key);
+  if (!place) return 0;
+  const PackTable& table = place->pack->table;
+  return table.is_bundle() ? table.items.front().region(key.of).bits : kEveryBit;
+}
+
 uint64_t Store::room_bytes() const {
   if (!folder_.names_are_synced()) return 0;
   try {
@@ -116,14 +131,19 @@ void Store::put(const TimestepKey& of, const BlockTree& tree, std::span<const Ne
                 const Pace& pace) {
   if (items.size() > kMaxPackItems) throw Fault(FaultKind::too_large, "too_large", "a batch has too many blocks");
   if (!folder_.names_are_synced()) throw Fault(FaultKind::unavailable, "disk_failed", "the disk takes no writes");
+  const bool is_bundle = !items.empty() && items.front().item.is_bundle();
   std::vector<BlockKey> blocks;
   for (const NewItem& item : items) {
-    if (item.item.finest == 0) blocks.push_back(ItemKey(of, item.item).as_block());
+    if (!is_bundle && item.item.finest == 0) blocks.push_back(ItemKey(of, item.item).as_block());
   }
   const std::set<BlockKey> whole = find_whole(blocks, pace);
   PackContents pack{{.of = of, .geometry = tree.geometry(), .tree = tree.digest()}};
   if (!tree.is_uniform()) trees_.keep(of, tree.packed());
   for (const NewItem& item : items) {
+    if (is_bundle) {
+      pack.add(item, pace);
+      continue;
+    }
     const ItemKey key(of, item.item);
     if (const auto old = index_.find(key); old && !old->pack->table.is_cut_from(tree)) {
       throw Fault(FaultKind::conflict, "other_geometry", "the holder has this copy under another geometry");
@@ -136,7 +156,11 @@ void Store::put(const TimestepKey& of, const BlockTree& tree, std::span<const Ne
   }
   if (pack.table.items.empty()) return;
   const bool for_region = pack.table.items.front().finest > 0;
-  if (!for_region) evict_regions_for(pack.bytes);
+  if (!for_region) {
+    evict_for(pack.bytes, kLevels);
+  } else if (!is_bundle) {
+    evict_for(pack.bytes + kShareKeptForBlocks * (room_bytes() + usage().block_bytes), 1);
+  }
   reserve(pack.bytes, for_region);
   const std::shared_ptr<void> unreserve(nullptr, [&](void*) { reserved_bytes_ -= pack.bytes; });
   try {
@@ -200,8 +224,9 @@ void Store::drop_dataset(DatasetId dataset) {
 void Store::discard(const ItemKey& key, const Place& place) {
   if (!index_.withhold(key, place)) return;
   spdlog::warn("a copy in {} is damaged or gone, and is no longer listed", place.pack->name);
-  // A region can be made again, so its bytes are not worth keeping.
-  if (key.finest > 0) return release(index_.remove_if({&key, 1}, [](const Place&) { return false; }));
+  // A cache can be made again, so its bytes are not worth keeping.
+  if (!key.is_block())
+    return release(index_.remove_if(keys_kept_with(place.pack->table, place.slot), [](const Place&) { return false; }));
   try {
     folder_.mark_damaged(*place.pack, place.slot);
   } catch (const std::system_error& error) {
@@ -209,11 +234,12 @@ void Store::discard(const ItemKey& key, const Place& place) {
   }
 }
 
-// The finest go first, since each serves the fewest blocks.
-void Store::evict_regions_for(uint64_t bytes) {
+// The finest go first, since each serves the fewest blocks. So blocks push out regions, and both push out parts.
+void Store::evict_for(uint64_t bytes, Level finer_than) {
   const auto fits = [&] { return bytes + usage().region_bytes <= room_bytes(); };
   if (fits() || bytes > room_bytes()) return;
   std::vector<RegionKey> victims = regions();
+  std::erase_if(victims, [&](const RegionKey& region) { return region.finest >= finer_than; });
   std::ranges::stable_sort(victims, {}, &RegionKey::finest);
   for (auto victim = victims.begin(); victim != victims.end() && !fits(); ++victim) drop(std::array{ItemKey(*victim)});
 }

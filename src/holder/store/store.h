@@ -1,4 +1,4 @@
-// A holder's disk: whole blocks and coarse regions. docs/internals/formats.md describes the files.
+// A holder's disk: whole blocks, coarse regions and bundles of parts. See docs/internals/formats.md.
 #pragma once
 
 #include <atomic>
@@ -47,6 +47,10 @@ class Store {
   bool has(const ItemKey& key) const { return index_.find(key).has_value(); }
   std::vector<BlockKey> blocks() const { return index_.blocks(); }
   std::vector<RegionKey> regions() const { return index_.regions(); }
+  std::vector<ItemKey> items() const { return index_.items(); }
+  std::vector<ItemKey> parts_of(const RegionKey& bundle) const;
+  // The most that it can be drawn with. 0 if it is absent.
+  int bits_of(const ItemKey& key) const;
   std::set<DatasetId> datasets_with_damage() const { return index_.datasets_withheld(); }
   std::optional<Geometry> geometry_of(const ItemKey& key) const;  // Its shape and block edge alone.
   uint64_t tree_of(const ItemKey& key) const;  // The digest of the tree that it is cut from. 0 if it is absent.
@@ -105,6 +109,7 @@ class Store {
   void check_files();
 
   // Returns once all are synced; they count as recent from `now`. Throws a Fault: "disk_full" or "disk_failed".
+  // They are blocks, or one region, or one bundle and its parts.
   void put(const TimestepKey& of, const BlockTree& tree, std::span<const NewItem> items, Time now, const Pace& pace);
 
   // Whether the latest put that got as far as the disk met an error there.
@@ -140,7 +145,7 @@ class Store {
   bool has_whole_levels(const Place& place, File& file);
   void check_twins(const std::shared_ptr<Pack>& pack);
   void discard(const ItemKey& key, const Place& place);
-  void evict_regions_for(uint64_t bytes);
+  void evict_for(uint64_t bytes, Level finer_than);
   void reserve(uint64_t bytes, bool for_region);
   // If `kept_bytes` stay, and the disk has `free_bytes` beside them.
   uint64_t room_given(uint64_t free_bytes, uint64_t kept_bytes) const;

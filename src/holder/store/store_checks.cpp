@@ -25,6 +25,7 @@ bool reaches_its_end(const Folder& folder, const Pack& pack) {
 // Admitting a second copy of an item deletes one of the two. A damaged one can look sound, if the disk refused its
 // mark. So both are read, and one that is not whole is withheld.
 void Store::check_twins(const std::shared_ptr<Pack>& pack) {
+  if (pack->table.is_bundle()) return;
   const auto reads_back = [&](const Place& place) {
     try {
       return with_second_try([&] {
