@@ -153,14 +153,36 @@ const Replicas& Assigner::replicas(const RankedView::Entry& entry) const {
   return (*timestep_.replicas)[ranked_view_.ranking()[entry.rank].id];
 }
 
-std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::span<const Drawer> lacking) const {
+// They have no second field to take colours from.
+RegionMap::Holders Assigner::part_holders(const RankedView::Entry& entry, int bits) const {
+  if (!entry.is_part() || bits == kEveryBit || timestep_.colours) return {};
+  RegionKey bundle =
+      timestep_.facts->region(0, bundles_.bundle_of(ranked_view_.ranking()[entry.rank].id, entry.octant_number()));
+  bundle.bits = static_cast<int8_t>(bits);
+  return fleet_.region_holders(bundle);
+}
+
+bool Assigner::has_cached_parts(const Piece& piece, int bits) const {
+  return std::ranges::any_of(ranked_view_.entries(piece), [&](const RankedView::Entry& entry) {
+    return entry.is_part() &&
+           std::ranges::any_of(part_holders(entry, bits), [this](HolderId holder) { return may_draw(holder); });
+  });
+}
+
+std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, int bits,
+                                         std::span<const Drawer> lacking) const {
   std::vector<Drawer> found;
   std::vector<bool> is_found(holders_.size());
-  const auto add = [&](HolderId holder, Level region) {
-    if (!may_draw(holder) || is_found[holder] || std::ranges::count(lacking, Drawer{holder, region}) > 0) return;
+  const auto add = [&](HolderId holder, Level region, bool from_parts = false) {
+    const Drawer drawer{holder, region, from_parts};
+    if (!may_draw(holder) || is_found[holder] || std::ranges::count(lacking, drawer) > 0) return;
     is_found[holder] = true;
-    found.push_back({holder, region});
+    found.push_back(drawer);
   };
+  const auto entries = ranked_view_.entries(piece);
+  if (piece.size() == 1) {
+    for (const HolderId holder : part_holders(entries.front(), bits)) add(holder, 0, true);
+  }
   const BlockTree& tree = timestep_.facts->tree;
   for (Level region = finest; region > 0 && tree.is_uniform(); --region) {
     const TreeBox cube = tree.region_around(TreeBox::block(piece.box.low), region);
@@ -169,7 +191,6 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::
     found.reserve(found.size() + holders.size() + kCopies);
     for (const HolderId holder : holders) add(holder, region);
   }
-  const auto entries = ranked_view_.entries(piece);
   for (const HolderId holder : replicas(entries.front())) {
     const auto is_home = [&](const RankedView::Entry& entry) {
       return std::ranges::count(replicas(entry), holder) > 0;
@@ -254,15 +275,18 @@ struct Assigner::Bricks {
   boost::container::small_vector<BrickNeed, 8> needs;
 };
 
-Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, Level region) const {
+Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, const Drawer& by) const {
   const TimestepFacts& facts = *timestep_.facts;
+  const Level region = by.region;
   const int bits = estimate.cuts.bits;
   Bricks bricks;
   const auto add = [&](const TreeBox& box, Level level, int count) {
-    const BrickKey key = brick_around(facts.key, facts.tree, box, region, level);
-    const double bytes = brick_bytes(facts.tree, facts.tree.region_around(box, region), level);
+    BrickKey key = brick_around(facts.key, facts.tree, box, region, level);
+    if (by.from_parts) key.part = part_of(box);
+    const double bytes = brick_bytes(facts.tree, by.from_parts ? box : facts.tree.region_around(box, region), level);
     const auto tag = bytes >= kLargeBrickBytes ? std::optional(tag_of(key)) : std::nullopt;
-    bricks.needs.emplace_back(tag, read_class(region, level, bits), count, count * bytes * read_share(bits));
+    const double read_bytes = read_share(bits) * (region || !box.is_part() || by.from_parts ? bytes : bytes / 8);
+    bricks.needs.emplace_back(tag, read_class(region, level, bits), count, count * read_bytes);
   };
   if (!region && may_be_large(facts.geometry, region, estimate.finest)) {
     for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece))
@@ -284,11 +308,14 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
   PerCandidate<Offer> offers;
   offers.reserve(candidates.size());
   double wholes_per_s = 0;
-  std::array<std::optional<Bricks>, kLevels> bricks_by_region;
+  std::array<std::optional<Bricks>, kLevels + 1> bricks_by_kind;
+  const auto bricks_for = [&](const Drawer& by) {
+    std::optional<Bricks>& bricks = bricks_by_kind[by.from_parts ? kLevels : by.region];
+    if (!bricks) bricks = bricks_of(estimate, by);
+    return bricks->all();
+  };
   for (const Drawer& candidate : candidates) {
     const HolderModel& holder = holders_[candidate.holder];
-    std::optional<Bricks>& bricks = bricks_by_region[candidate.region];
-    if (!bricks) bricks = bricks_of(estimate, candidate.region);
     // Urgent work passes the queue, but should not push out work that only this holder can do.
     const double passed_s = is_urgent ? holder.processor.wait_s(Priority::normal, now) : 0;
     // A further task in an order costs far less than another order.
@@ -305,7 +332,7 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
                                              .whole_link_s = whole_bytes * holder.link_s_per_byte,
                                              .reluctance_s = reluctance_s,
                                              .bias = 1 + kJitter * chance});
-    offer.add_reading(bricks->all(), holder, priority, now);
+    offer.add_reading(bricks_for(candidate), holder, priority, now);
     wholes_per_s += 1 / std::max(offer.whole_s, offer.whole_link_s);
   }
   const auto cost_with = [&](const Offer& offer, double part) {
@@ -346,7 +373,7 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
   for (const Offer& offer : offers) {
     if (!offer.stripes) continue;
     const HolderModel& holder = holders_[offer.by.holder];
-    Share share = offer.accept(bricks_by_region[offer.by.region]->all(), holder);
+    Share share = offer.accept(bricks_for(offer.by), holder);
     const double ends_s = std::min(offer.ends_with(0), 1e4);
     share.finish = now + holder.round_trip + from_seconds(is_urgent ? ends_s : fleet_.stretch() * ends_s);
     sharing.finish = std::max(sharing.finish, share.finish);
@@ -383,6 +410,7 @@ Task Assigner::task_for(const PieceEstimate& estimate, std::shared_ptr<const std
             .bytes = static_cast<float>(share.part * bytes(estimate)),
             .layers = ranked_view_.most_layers(),
             .bits = estimate.cuts.bits};
+  task.from_parts = share.by.from_parts;
   ranked_view_.for_each_scene(estimate.piece,
                               [&](const TreeRange& scene, const auto& /*entries*/) { task.scenes.push_back(scene); });
   const TimestepFacts& facts = *timestep_.facts;

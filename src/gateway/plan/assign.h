@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "common/volume/bundles.h"
 #include "gateway/plan/cuts.h"
 #include "image/score/timestep.h"
 
@@ -29,7 +30,8 @@ struct PieceEstimate {
 
 struct Drawer {
   HolderId holder = 0;
-  Level region = 0;  // As in Task.
+  Level region = 0;  // These two are as in Task.
+  bool from_parts = false;
 
   bool operator==(const Drawer&) const = default;
 };
@@ -88,9 +90,12 @@ class Assigner {
 
   // What a cover begins with: the whole view, or in a tree with splits, the runs of leaves that have the same holders.
   std::vector<Piece> first_pieces() const;
-  // The holders that have not failed and have all of the piece at this level, in a copy that is not `lacking`.
-  // A single block that has none gets those that are known to have a spare copy.
-  std::vector<Drawer> candidates(const Piece& piece, Level finest, std::span<const Drawer> lacking = {}) const;
+  // The holders that have not failed and have all of the piece at this level and with these bits, in a copy that is
+  // not `lacking`. A single block that has none gets those that are known to have a spare copy.
+  std::vector<Drawer> candidates(const Piece& piece, Level finest, int bits = kEveryBit,
+                                 std::span<const Drawer> lacking = {}) const;
+  // Whether splitting it would bring in holders of the cache of parts.
+  bool has_cached_parts(const Piece& piece, int bits) const;
   // Whether two stalled holders could leave it with no picture at this level, though its parts would have others.
   bool is_fragile(const Piece& piece, Level level = kCoarsest) const;
   // Whether no block of it has such a holder at any level, so that splitting it would gain nothing.
@@ -130,7 +135,8 @@ class Assigner {
     return holder < holders_.size() && holders_[holder].standing != Standing::failed;
   }
   RankedView::Cost cost_of(const RankedView::Entry& entry, const Cuts& cuts) const;
-  Bricks bricks_of(const PieceEstimate& estimate, Level region) const;
+  RegionMap::Holders part_holders(const RankedView::Entry& entry, int bits) const;
+  Bricks bricks_of(const PieceEstimate& estimate, const Drawer& by) const;
   std::array<double, kStripePeriod> part_by_bit(const PieceEstimate& estimate) const;
   Sharing with_borrowers(const PieceEstimate& estimate, Sharing at_home, Time now) const;
 
@@ -143,6 +149,7 @@ class Assigner {
   uint64_t seed_;
   double effort_bias_;
   const RayGrid sketch_grid_ = ranked_view_.sketch_grid();
+  const Bundles bundles_{timestep_.facts->tree};
   std::optional<Cuts> costed_;
   std::vector<RankedView::Cost> costs_;  // With those cuts, for each entry.
   std::vector<HolderId> shunned_;

@@ -14,16 +14,18 @@ constexpr double kLinkWeight = 3;
 // A piece is split if its holders would need too long for it, since smaller pieces have more holders. That counts their
 // disks: the parts of a region lie on other disks too, where they can be read side by side. A piece that is late only
 // because they are busy is not split, unless a part might then be in time.
-bool is_better_split(const Assignment& assignment, const std::vector<Drawer>& candidates, const PassTerms& terms,
-                     double longest_s) {
+bool is_better_split(const Assigner& assigner, const Assignment& assignment, const std::vector<Drawer>& candidates,
+                     const PassTerms& terms, double longest_s) {
   if (candidates.empty()) return true;
   const Sharing& sharing = assignment.sharing;
   double own_s = sharing.least_seconds;
   for (const Share& share : sharing.shares) own_s = std::max(own_s, share.disk_seconds);
-  const bool is_in_region = std::ranges::any_of(candidates, [](const Drawer& one) { return one.region != 0; });
-  if (is_in_region && own_s > longest_s) return true;
+  if (own_s <= longest_s && sharing.finish <= terms.target) return false;
+  const bool gains_holders = std::ranges::any_of(candidates, [](const Drawer& one) { return one.region != 0; }) ||
+                             assigner.has_cached_parts(assignment.estimate.piece, assignment.estimate.cuts.bits);
+  if (gains_holders && own_s > longest_s) return true;
   if (sharing.finish <= terms.target) return false;
-  return terms.priority != Priority::urgent && (is_in_region || sharing.finish - from_seconds(own_s) < terms.target);
+  return terms.priority != Priority::urgent && (gains_holders || sharing.finish - from_seconds(own_s) < terms.target);
 }
 
 // Orders share the link, so they all arrive about when the last does.
@@ -58,7 +60,7 @@ PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms) {
     waiting.pop();
     const PieceEstimate& estimate = assignment.estimate;
     Sharing& sharing = assignment.sharing;
-    const std::vector<Drawer> candidates = assigner.candidates(estimate.piece, estimate.finest);
+    const std::vector<Drawer> candidates = assigner.candidates(estimate.piece, estimate.finest, cuts.bits);
     // A holder that was fast may have a copy of every block, and so be the only one for a large piece.
     const bool has_well =
         std::ranges::any_of(candidates, [&](const Drawer& one) { return assigner.is_well(one.holder); });
@@ -68,7 +70,7 @@ PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms) {
       sharing = assigner.share(estimate, estimate.stripes, candidates, terms.priority, terms.now);
     assignment.risky = sharing.finish > terms.target;
     if (estimate.piece.size() > 1 && !(candidates.empty() && assigner.is_lost(estimate.piece)) &&
-        (is_fragile || is_better_split(assignment, candidates, terms, longest_s)) &&
+        (is_fragile || is_better_split(assigner, assignment, candidates, terms, longest_s)) &&
         (!assignment.risky || estimate.finest == 0 || late_splits_left-- > 0)) {
       for (const Piece& part : assigner.ranked_view().split(estimate.piece))
         waiting.push(assigner.estimate(part, cuts));

@@ -55,10 +55,11 @@ ReadDemand read_demand(const RankedView& ranked_view, const ReadyTimestep& times
     const Rank first = marks[n - 1].rank, count = marks[n].rank - first, samples = std::min(count, kSamplesPerMark);
     demand[n] = demand[n - 1];
     for (Rank sample = 0; sample < samples; ++sample) {
-      const BlockId block = ranked_view.ranking()[first + sample * count / samples].id;
+      const RankedBlock& row = ranked_view.ranking()[first + sample * count / samples];
+      const double blocks = (row.part == kWholeBlock ? 1.0 : 1.0 / 8) * count / samples;
       for (Level level = 0; level < kCoarsest; ++level) {
-        const bool is_warm = level < large_levels && is_in_memory(timestep, block, level, fleet);
-        demand[n][level].add(1.0 * count / samples, is_warm ? per_block[level].warm : per_block[level].cold);
+        const bool is_warm = level < large_levels && is_in_memory(timestep, row.id, level, fleet);
+        demand[n][level].add(blocks, is_warm ? per_block[level].warm : per_block[level].cold);
       }
     }
   }

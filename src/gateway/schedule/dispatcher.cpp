@@ -90,6 +90,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     attempts_.back().borrows_voxels = !share.lenders.empty();
     attempts_.back().is_hopeless = share.is_hopeless(task.time_left, fleet_.tuning);
     attempts_.back().region = task.region;
+    attempts_.back().from_parts = task.from_parts;
     attempts_.back().has_lost_colours = !task.region && has_lost_colours(drawing.estimate.piece);
     attempts_.back().booked_s = share.seconds;
     for (const Lender& lender : task.lenders) {
@@ -213,7 +214,8 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(bool is_cheap, Time rescue, Tim
 
 std::vector<Drawer> Dispatcher::candidates(DrawingId id) const {
   const Drawing& drawing = drawings_[id];
-  std::vector<Drawer> drawers = assigner_.candidates(drawing.estimate.piece, drawing.estimate.finest, drawing.lacking);
+  std::vector<Drawer> drawers = assigner_.candidates(drawing.estimate.piece, drawing.estimate.finest,
+                                                     drawing.estimate.cuts.bits, drawing.lacking);
   if (has_lost_colours(drawing.estimate.piece)) std::erase_if(drawers, [](const Drawer& one) { return !one.region; });
   return drawers;
 }
@@ -285,7 +287,7 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   } else if (result.kind == ResultKind::unreadable && attempt.borrows) {
     // It is cut off from its lenders, which other holders may reach.
     assigner_.shun(holder);
-    drawing.lacking.push_back({holder, attempt.region});
+    drawing.lacking.push_back({holder, attempt.region, attempt.from_parts});
     if (has_voxels(attempt)) drawing.failures.push_back({EventKind::failure, holder, attempt.sent, now});
     end(attempt);
   } else if (result.kind != ResultKind::progress) {
@@ -316,9 +318,10 @@ void Dispatcher::note_absent(const Attempt& attempt, std::vector<BlockId> lackin
              std::ranges::count(drawing.doubt_colours, attempt.holder) == 0) {
     drawing.doubt_colours.push_back(attempt.holder);
   } else {
-    drawing.lacking.push_back({attempt.holder, attempt.region});
+    drawing.lacking.push_back({attempt.holder, attempt.region, attempt.from_parts});
   }
-  if (!attempt.region && !attempt.has_lost_colours && frame_.timestep.is_from_memory()) {
+  const bool is_of_cache = attempt.region || attempt.from_parts;
+  if (!is_of_cache && !attempt.has_lost_colours && frame_.timestep.is_from_memory()) {
     drawing.may_have_moved = true;
     return;
   }
@@ -327,7 +330,7 @@ void Dispatcher::note_absent(const Attempt& attempt, std::vector<BlockId> lackin
     return std::ranges::binary_search(lacking, ranked_view_.ranking()[entry.rank].id);
   };
   const Duration shortest_try = 2 * (fleet_.holders()[attempt.holder].round_trip + Share::kLeastTime);
-  if (attempt.region) {
+  if (is_of_cache) {
     drawing.failures.push_back(
         {EventKind::failure, attempt.holder, attempt.sent, now, attempt.priority, Excuse::early});
   } else if (!attempt.has_lost_colours &&

@@ -70,7 +70,8 @@ struct Attempt {
   bool borrows = false, borrows_voxels = false;  // The first, if only its colours too.
   bool is_hopeless = false;
   bool is_doubted = false;  // It can no longer be counted on.
-  Level region = 0;         // As in Task.
+  Level region = 0;         // These two are as in Task.
+  bool from_parts = false;
   bool has_lost_colours = false;
   double booked_s = 0;  // On its holder's processor.
   std::vector<HolderId> colour_lenders;

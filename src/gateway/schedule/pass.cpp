@@ -303,7 +303,8 @@ std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
   const Piece& piece = planned.estimate.piece;
   const PieceEstimate estimate = begun ? dispatcher_.drawing(*begun).estimate
                                        : assigner.estimate(piece, planned.estimate.cuts.no_finer_than(level));
-  const std::vector<Drawer> all = begun ? dispatcher_.candidates(*begun) : assigner.candidates(piece, level);
+  const std::vector<Drawer> all =
+      begun ? dispatcher_.candidates(*begun) : assigner.candidates(piece, level, estimate.cuts.bits);
   if (all.empty()) return std::nullopt;
   const StripeMask wanted = begun ? dispatcher_.unsure(*begun) : estimate.stripes;
   const StripeMask unclaimed = begun ? dispatcher_.unclaimed(*begun) : estimate.stripes;

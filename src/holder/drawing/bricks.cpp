@@ -45,6 +45,7 @@ struct Passing {
 
 ItemKey item_of(const BrickKey& key) {
   if (key.region) return RegionKey{key.of, key.region, key.corner, key.fingerprint};
+  if (key.part != kWholeBlock) return PartKey{key.of, key.corner, key.part, key.fingerprint};
   return BlockKey{key.of, key.corner, key.fingerprint};
 }
 
@@ -53,9 +54,11 @@ IndexBox stored_voxels(const Job& job, const Fetch& fetch, Level level) {
   return BlockTree(job.subject->geometry).voxels_of(fetch.stored, level, kBorder);
 }
 
-// A task's geometry may not be the one that the copy was cut from.
-bool fits(const Job& job, const Fetch& fetch, const TileIndex& index) {
-  return index.grid().voxels() == stored_voxels(job, fetch, fetch.key.level);
+// A task's geometry may not be the one that the copy was cut from, and a part may have fewer bits than it asks for.
+bool fits(const Store& store, const Job& job, const Fetch& fetch, const TileIndex& index) {
+  const BrickKey& key = fetch.key;
+  return index.grid().voxels() == stored_voxels(job, fetch, key.level) &&
+         (key.part == kWholeBlock || store.has_bits(item_of(key), key.level, index.raw_checksum(), key.bits));
 }
 
 Geometry geometry_of(const Job& job, const Fetch& fetch) {
@@ -84,6 +87,8 @@ BrickReader::BrickReader(Store& store, BrickCache& brick_cache, bool is_short_of
   store.listen([&brick_cache](const StoreChange& change) {
     for (const BlockKey& block : change.blocks_removed) brick_cache.forget(brick_of(block, 0));
     for (const RegionKey& region : change.regions_removed) brick_cache.forget(brick_of(region, 0));
+    for (const PartKey& part : change.parts_removed)
+      brick_cache.forget({part.of, 0, 0, part.block, part.content, static_cast<Part>(part.octant)});
   });
 }
 
@@ -120,7 +125,7 @@ void BrickReader::hold(const Job& job, const Fetch& fetch, TileSet tiles, Held& 
 void BrickReader::take_from_cache(const Job& job, const Fetch& fetch, Held& held) {
   const std::optional<Loaded> kept = cache_.find(fetch.key, BrickForm::coded);
   const auto cached = kept ? std::static_pointer_cast<const TileSet>(kept->data) : nullptr;
-  if (!cached || cached == held.tiles || !fits(job, fetch, cached->index())) return;
+  if (!cached || cached == held.tiles || !fits(store_, job, fetch, cached->index())) return;
   if (held.tiles) {
     TileSet both = *held.tiles;
     both.merge(*cached);
@@ -147,7 +152,7 @@ FetchState BrickReader::look_up(const Job& job, Fetch& fetch) {
   if (const std::optional<Loaded> kept = cache_.find(fetch.key, BrickForm::decoded)) {
     const auto& decoded = *static_cast<const Decoded*>(kept->data.get());
     const auto serves = [&] { return covers(decoded.depths, choose(job, fetch, *decoded.index)); };
-    if (fits(job, fetch, *decoded.index) && (decoded.is_whole || (!job.is_prefetch && serves())))
+    if (fits(store_, job, fetch, *decoded.index) && (decoded.is_whole || (!job.is_prefetch && serves())))
       held->brick = decoded.brick;
   }
   if (!held->brick) take_from_cache(job, fetch, *held);
@@ -159,12 +164,15 @@ void BrickReader::read(ReadStep& step) {
   const Fetch& fetch = *step.fetch;
   Held& held = *static_cast<Held*>(fetch.workspace.get());
   const ItemKey item = item_of(fetch.key);
+  const auto require_fit = [&](const TileSet& tiles) {
+    if (!fits(store_, job, fetch, tiles.index()))
+      throw Fault(FaultKind::not_found, "absent", "the copy has another geometry, or too few bits");
+  };
   take_from_cache(job, fetch, held);
   try {
     if (!held.tiles) {
       TileSet tiles = store_.open_tiles(item, fetch.key.level);
-      if (!fits(job, fetch, tiles.index()))
-        throw Fault(FaultKind::not_found, "absent", "the copy has another geometry");
+      require_fit(tiles);
       step.bytes =
           tiles.depths().front() ? tiles.index().coded_bytes() : TileIndex::bytes_for(tiles.index().grid().voxels());
       hold(job, fetch, std::move(tiles), held);
@@ -173,6 +181,7 @@ void BrickReader::read(ReadStep& step) {
       while (count < pieces.size() && step.bytes < step.most_bytes) step.bytes += pieces[count++].size;
       TileSet tiles = *held.tiles;
       store_.read_tiles(item, fetch.key.level, std::span(pieces).first(count), tiles);
+      require_fit(tiles);
       hold(job, fetch, std::move(tiles), held);
     } else if (job.keeps_decoded) {
       keep_decoded(job, fetch, held);

@@ -469,7 +469,7 @@ void DrawQueue::answer(Entry& entry, ResultKind kind) {
   const bool is_urgent = entry.job->task.priority == Priority::urgent;
   if (uplink_.bytes_per_s > 0 && is_urgent) uplink_.urgent_for[entry.job->requester] += result.packed.size();
   answers_.push_back({entry.job->requester, std::move(result), is_urgent});
-  if (kind != ResultKind::absent || entry.job->task.region) return;
+  if (kind != ResultKind::absent || !entry.job->task.is_from_blocks()) return;
   for (const Fetch& fetch : entry.job->fetches)
     answers_.back().suspects.push_back({fetch.key.of, fetch.key.corner, fetch.key.fingerprint});
 }

@@ -66,7 +66,7 @@ bool is_sound_bundle(const PackTable& table) {
     return item.finest == 0 && item.id < table.geometry.block_count() &&
            !is_empty(BlockTree(table.geometry).voxels_of(part_in(table, item)));
   };
-  return table.tiled && table.tree == 0 && table.items.front().checksums[1] < kEveryBit &&
+  return table.is_current() && table.tree == 0 && table.items.front().checksums[1] < kEveryBit &&
          std::ranges::all_of(std::span(table.items).subspan(1), is_part);
 }
 
@@ -103,6 +103,8 @@ RegionKey PackItem::region(const TimestepKey& of) const {
   if (is_bundle()) return {of, 0, id, checksums[0], static_cast<int8_t>(checksums[1])};
   return {of, static_cast<Level>(finest), id, checksums[0]};
 }
+
+int PackTable::bits() const { return is_bundle() ? items.front().region(of).bits : kEveryBit; }
 
 IndexBox PackTable::box(size_t slot, Level level) const {
   if (is_bundle()) return BlockTree(geometry).voxels_of(part_in(*this, items[slot]), level, kBorder);

@@ -47,6 +47,8 @@ struct PackTable {
            tree == other.digest();
   }
   bool is_bundle() const { return items.front().is_bundle(); }
+  // The most that its items can be drawn with.
+  int bits() const;
   // The voxels that one level of an item covers, in its own tier.
   IndexBox box(size_t slot, Level level) const;
   // Otherwise a holder that starts must open the pack, or find it in the listing.

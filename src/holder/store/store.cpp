@@ -9,7 +9,6 @@
 #include "common/base/check.h"
 #include "common/base/huge_pages.h"
 #include "common/tiles/coded_level.h"
-#include "common/view/bits.h"
 #include "holder/store/disk_faults.h"
 
 namespace dlvr {
@@ -111,9 +110,12 @@ std::vector<ItemKey> Store::parts_of(const RegionKey& bundle) const {
 
 int Store::bits_of(const ItemKey& key) const {
   const std::optional<Place> place = index_.find(key);
-  if (!place) return 0;
-  const PackTable& table = place->pack->table;
-  return table.is_bundle() ? table.items.front().region(key.of).bits : kEveryBit;
+  return place ? place->pack->table.bits() : 0;
+}
+
+bool Store::has_bits(const ItemKey& key, Level level, uint64_t raw_checksum, int bits) const {
+  const std::optional<Place> place = index_.find(key);
+  return place && place->item().checksums[level] == raw_checksum && place->pack->table.bits() >= bits;
 }
 
 uint64_t Store::room_bytes() const {
@@ -199,7 +201,7 @@ void Store::convert(std::span<const ItemKey> keys, const Pace& pace) {
   if (pack.table.items.empty()) return;
   const uint64_t growth = minus_or_zero(pack.bytes, old_bytes);
   const bool for_region = pack.table.items.front().finest > 0;
-  if (growth > 0 && !for_region) evict_regions_for(growth);
+  if (growth > 0 && !for_region) evict_for(growth, kLevels);
   reserve(growth, false);
   const std::shared_ptr<void> unreserve(nullptr, [&](void*) { reserved_bytes_ -= growth; });
   if (pack.bytes > on_disk([&] { return folder_.free_bytes(); })) throw disk_full();

@@ -51,6 +51,8 @@ class Store {
   std::vector<ItemKey> parts_of(const RegionKey& bundle) const;
   // The most that it can be drawn with. 0 if it is absent.
   int bits_of(const ItemKey& key) const;
+  // Whether the level with this checksum is the one that it has now, and can be drawn with so many bits.
+  bool has_bits(const ItemKey& key, Level level, uint64_t raw_checksum, int bits) const;
   std::set<DatasetId> datasets_with_damage() const { return index_.datasets_withheld(); }
   std::optional<Geometry> geometry_of(const ItemKey& key) const;  // Its shape and block edge alone.
   uint64_t tree_of(const ItemKey& key) const;  // The digest of the tree that it is cut from. 0 if it is absent.

@@ -63,7 +63,7 @@ std::span<const TilePiece> first_run(std::span<const TilePiece> pieces) {
 
 Store::Place Store::place_of(const ItemKey& key, Level level) const {
   std::optional<Place> place = index_.find(key);
-  if (!place || level < key.finest || level > kCoarsest) {
+  if (!place || level < std::min(key.finest, kCoarsest) || level > kCoarsest) {
     throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
   }
   return std::move(*place);
