@@ -122,11 +122,9 @@ void NoteSender::follow_directory() {
   if (directory.recovering) {
     for (auto& [id, noted] : noted_) noted.is_refilled = false;
   }
-  // Encoded lists can be joined, so one entry serves for all.
-  wire::HolderList one;
-  wire::HolderList::Holder& holder = *one.add_holders();
-  holders_.clear();
+  wire::HolderList list;
   for (const auto& [name, record] : directory.holders) {
+    wire::HolderList::Holder& holder = *list.add_holders();
     holder.set_name(name);
     holder.set_group(record.group());
     holder.set_address(record.address());
@@ -134,9 +132,8 @@ void NoteSender::follow_directory() {
     holder.set_emptying(record.draining() && !is_released(record));
     holder.set_newcomer(record.newcomer());
     holder.set_replaced(is_replaced(record));
-    one.AppendToString(&holders_);
   }
-  holders_digest_ = checksum_of(holders_);
+  holder_lists_.set(list);
 }
 
 // Its note is then all that tells its blocks from those of the same timesteps in the catalog, so it must stay.
@@ -316,12 +313,7 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   if (is_sound && request.notes().empty()) request.set_closes_gaps(noted.has_gaps);
   if (is_sound && noted.is_refilled && !is_unused(catalog_.directory())) request.set_is_refilled(noted.is_refilling);
   // While holders first join there is nothing to recover.
-  if (noted.holders_digest != holders_digest_ && !catalog_.directory().datasets.empty()) {
-    // Parsing merges the two parts of the field.
-    request.mutable_holders()->set_digest(holders_digest_);
-    wire::KeepDatasetNotes::GetReflection()->MutableUnknownFields(&request)->AddLengthDelimited(
-        wire::KeepDatasetNotes::kHoldersFieldNumber, holders_);
-  }
+  if (!catalog_.directory().datasets.empty()) holder_lists_.add_to(request, noted.holders_digest);
   return request;
 }
 
@@ -342,7 +334,8 @@ Async<> NoteSender::send_missing(HolderId holder) {
   note_if_it_had_nothing();
   wire::KeepDatasetNotes request = is_known ? missing(noted_.at(holder)) : wire::KeepDatasetNotes();
   if (!is_known || request.ByteSizeLong() > 0) {
-    const uint64_t holders_sent = request.holders().digest();
+    // The holder has merged a whole list, whatever another gateway has sent since. Changes it may have ignored.
+    const uint64_t holders_sent = request.holders_since() == 0 ? request.holders().digest() : 0;
     const wire::NotedDatasets reply = co_await send(holder, std::move(request));
     noted_[holder] = {NotedDatasets::of(reply), holders_sent != 0 ? holders_sent : reply.holders_digest()};
     note_if_it_had_nothing();

@@ -6,6 +6,7 @@
 
 #include "common/protocol/edits.h"
 #include "common/protocol/evidence.pb.h"
+#include "gateway/cluster/holder_lists.h"
 #include "gateway/cluster/roster.h"
 
 namespace dlvr {
@@ -108,8 +109,7 @@ class NoteSender {
   bool was_sound_ = false;
   std::map<HolderId, Noted> noted_;  // As each holder has said, on its present connection.
   std::map<std::pair<DatasetId, uint32_t>, uint64_t> times_digests_;  // By dataset and version.
-  std::string holders_;  // A wire::HolderList without its digest. It is encoded once for all of them.
-  uint64_t holders_digest_ = 0;
+  HolderLists holder_lists_;
   std::set<uint64_t> generations_seen_;
   SingleFlight<HolderId> sending_;
   SingleFlight<int> introducing_;

@@ -98,7 +98,7 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
              from_seconds(node.config().policy.set_aside_s)) {
   serve<wire::KeepDatasetNotes>(node, workers, Work::notes, [this, &store = workers.store](const auto& call) {
     wire::NotedDatasets noted = notes_.keep(call, outdated_descriptions(store, call));
-    if (call.has_holders()) holders_.keep(call.holders());
+    if (call.has_holders()) holders_.keep(call.holders(), call.holders_since());
     noted.set_holders_digest(holders_.digest());
     receipts_.complete(noted);
     if (call.closes_gaps()) folder_.set_gaps(false);

@@ -162,6 +162,22 @@ TEST(HolderNotes, ForgetNobody) {
   EXPECT_EQ(kept.holders(1).name(), "h1");
 }
 
+TEST(HolderNotes, ChangesCountOnlyOnTopOfTheListThatTheyAreOf) {
+  FaultyDisk disk;
+  HolderNotes notes(disk);
+  wire::HolderList list;
+  list.add_holders()->set_name("h0");
+  list.set_digest(1);
+  notes.keep(list);
+  list.mutable_holders(0)->set_name("h1");
+  list.set_digest(3);
+  notes.keep(list, 2);
+  EXPECT_EQ(notes.digest(), 1);
+  notes.keep(list, 1);
+  EXPECT_EQ(notes.digest(), 3);
+  EXPECT_EQ(notes.read().holders_size(), 2);
+}
+
 TEST(DatasetNotes, NoFlippedBitIsBelieved) {
   FaultyDisk disk;
   DatasetNotes(disk).keep(note_of(7, 2, "record"));

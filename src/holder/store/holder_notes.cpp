@@ -12,8 +12,9 @@ HolderNotes::HolderNotes(Disk& disk) : disk_(disk) {
   if (!read_note(disk, kFileName, list_)) list_.Clear();
 }
 
-void HolderNotes::keep(const wire::HolderList& list) {
+void HolderNotes::keep(const wire::HolderList& list, uint64_t since) {
   const std::lock_guard lock(mutex_);
+  if (since != 0 && since != list_.digest()) return;
   wire::HolderList merged = list;
   std::map<std::string, wire::HolderList::Holder*> named;
   for (wire::HolderList::Holder& holder : *merged.mutable_holders()) named[holder.name()] = &holder;

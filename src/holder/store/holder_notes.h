@@ -14,7 +14,8 @@ class HolderNotes {
   explicit HolderNotes(Disk& disk);
 
   // Never forgets a holder: a catalog that leaves one out may be the one that has forgotten it.
-  void keep(const wire::HolderList& list);
+  // If `since` is not 0, the list has only what has changed since the one with that digest, and is ignored without it.
+  void keep(const wire::HolderList& list, uint64_t since = 0);
 
   wire::HolderList read() const;
   uint64_t digest() const;
