@@ -86,6 +86,7 @@ const Command kSimulate(Topic::checking, [](CLI::App& program) {
   add("--gateway-cores", scenario.gateway_cores, "For ranking and composing", 1, 1000);
   command.add_option("--slowdown", options->slowdown, "As for dlvr up (default: 12:120)")->delimiter(':');
   add("--core-effort", scenario.core_effort_per_s, "What one core draws in a second", 1e6, 1e11);
+  add("--message-us", scenario.message_us, "What a message costs a holder's core", 0, 1e4);
   add("--disk-mb-per-s", scenario.disk_mb_per_s, "", 1, 1e6);
   add("--seek-ms", scenario.seek_ms, "About 8 for a spinning disk", 0, 1000);
   add("--cache-mb", scenario.cache_mb, "", 0, 1e6);

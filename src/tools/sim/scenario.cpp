@@ -30,6 +30,7 @@ Scenario random_scenario(uint64_t seed) {
   scenario.stalls_per_s = pick(0.0, 0.5, 2.0);
   scenario.losses_per_s = pick(0.0, 0.5);
   scenario.flooding_streams = pick(0, 0, 4);
+  scenario.message_us = pick(0.0, 40.0, 200.0);
   return scenario;
 }
 

@@ -18,6 +18,7 @@ struct Scenario {
   int holders = 600, gateways = 6, groups = 6;
   int gateway_cores = 8;  // Beside its loop's.
   double core_effort_per_s = 4.5e8;
+  double message_us = 200;  // Of a core, for each message that a holder takes or sends. Heartbeats are free.
   double least_slowdown = 12, most_slowdown = 120;
   double disk_mb_per_s = 5000, seek_ms = 0;
   double cache_mb = 100;

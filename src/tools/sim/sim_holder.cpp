@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <set>
 
 #include "common/volume/effort.h"
 #include "tools/sim/receipt.h"
@@ -14,8 +15,9 @@ namespace {
 constexpr double kCpuSecondsPerByteDecoded = 0.54e-9, kThriftyShare = 0.7;
 // Drawing from a large brick takes this much more than the score expects, for each byte that was decoded.
 constexpr double kCpuSecondsPerLargeByteDrawn = 0.75e-9;
-// With warm caches. Holders that share a machine need four times this.
-constexpr double kTrueEffortPerTask = 25'000;
+constexpr double kTrueEffortPerTask = 25'000;  // Besides its messages.
+// Waking up is most of a message's cost, so those that leave together cost less.
+constexpr double kShareOfFurtherMessage = 0.5;
 
 // The true effort of a piece is off from the score's estimate by up to this factor, either way.
 constexpr double kEffortSpread = 1.5;
@@ -129,7 +131,11 @@ void SimHolder::beat() {
 void SimHolder::take_order(Requester gateway, Order order, double bytes) {
   at(in_.carry(bytes, world_.timeline.now()), [this, gateway, order = std::move(order)]() mutable {
     queue_.add(gateway, std::move(order), world_.timeline.now());
-    if (news_.is_news(queue_.load(), gateways_.size(), world_.timeline.now())) tell_load();
+    pay_for_messages(1);
+    if (news_.is_news(queue_.load(), gateways_.size(), world_.timeline.now())) {
+      pay_for_messages(kShareOfFurtherMessage * gateways_.size());
+      tell_load();
+    }
     answer();
     work();
   });
@@ -139,6 +145,7 @@ void SimHolder::take_cancel(Requester gateway, FrameId frame, std::vector<TaskId
   const Time arrives = in_.carry(4.0 * tasks.size(), world_.timeline.now());
   at(arrives, [this, gateway, frame, tasks = std::move(tasks)] {
     queue_.cancel(gateway, frame, tasks);
+    pay_for_messages(1);
     work();
   });
 }
@@ -209,6 +216,13 @@ Time SimHolder::use_processor(double seconds) {
   return processor_free_at_ = std::max(processor_free_at_, world_.timeline.now()) + from_seconds(seconds);
 }
 
+void SimHolder::pay_for_messages(double count) {
+  const double seconds = count * world_.scenario.message_us * 1e-6 * slowdown();
+  use_processor(seconds);
+  messages_ += count;
+  if (drawing_) message_s_ += seconds;
+}
+
 void SimHolder::work() {
   if (!drawing_ && queue_.has_work()) take_turn();
   if (!reading_ && queue_.has_reading()) take_read_step();
@@ -223,10 +237,13 @@ void SimHolder::take_turn() {
   }
   const Time end = use_processor(turn.decode_seconds + turn.draw_seconds);
   at(end, [this, turn = std::move(turn)]() mutable {
+    // As a real holder measures it.
+    const double overhead = std::exchange(message_s_, 0) / (turn.decode_seconds + turn.draw_seconds);
+    turn.draw_seconds = (1 + std::min(overhead, 1.0)) * turn.effort() / speed();
     last_measured_ = world_.timeline.now();
     queue_.finish_turn(std::move(turn), last_measured_);
-    drawing_ = false;
     answer();
+    drawing_ = false;
     work();
   });
 }
@@ -245,7 +262,9 @@ void SimHolder::take_read_step() {
 }
 
 void SimHolder::answer() {
+  std::set<Requester> told;
   for (QueueAnswer& answer : queue_.take_answers()) {
+    if (told.insert(answer.requester).second) pay_for_messages(1);
     SimGateway& gateway = gateways_[answer.requester];
     const Duration delay = out_.carry(answer.result.packed.size(), world_.timeline.now()) - world_.timeline.now();
     const Time there =

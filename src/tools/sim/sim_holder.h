@@ -24,6 +24,7 @@ class SimHolder {
   void lose_copies() { lost_share_ = 0.3; }
 
   double busy_s() const { return busy_s_; }
+  double messages() const { return messages_; }
   double bytes_read() const { return bytes_read_; }
   const DrawTotals& totals() const { return queue_.totals(); }
 
@@ -43,6 +44,7 @@ class SimHolder {
   void take_read_step();
   ReadStep read();
   Time use_processor(double seconds);
+  void pay_for_messages(double count);
   bool lacks(BlockId corner);
   void answer();
 
@@ -55,7 +57,8 @@ class SimHolder {
   LoadNews news_;
   SimPipe in_, out_;
   double further_ = 1, lost_share_ = 0, busy_s_ = 0, bytes_read_ = 0;
-  uint64_t life_ = 0;  // Odd while it runs.
+  double messages_ = 0, message_s_ = 0;  // The second, since the last turn ended.
+  uint64_t life_ = 0;                    // Odd while it runs.
   bool drawing_ = false;
   std::optional<ReadStep> reading_;
   Time stalled_until_, last_measured_, processor_free_at_;

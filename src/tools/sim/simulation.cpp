@@ -140,7 +140,7 @@ class Simulation {
 
   Json fleet_figures() {
     double ordered = 1e-9, hedged = 0, bytes = 0, drawn = 1e-9, cancelled = 0, busy = 0, capacity = 0;
-    double loops_s = 0, workers_s = 0, read = 0;
+    double loops_s = 0, workers_s = 0, read = 0, messages = 0;
     for (SimGateway& gateway : gateways_) {
       ordered += gateway.scheduler().totals().ordered;
       hedged += gateway.scheduler().totals().hedged;
@@ -152,6 +152,7 @@ class Simulation {
       drawn += holders_[id].totals().answered + holders_[id].totals().cancelled;
       cancelled += holders_[id].totals().cancelled;
       busy += holders_[id].busy_s() / world_.machines[id].slowdown;
+      messages += holders_[id].messages();
       read += holders_[id].bytes_read();
       capacity += world_.scenario.traffic.seconds / world_.machines[id].slowdown;
     }
@@ -159,6 +160,7 @@ class Simulation {
     const double settled = std::ranges::count(plan_, true, &PlannedRequest::settled);
     return {{"processor_ms_per_frame", per_frame_ms({busy, loops_s + workers_s}, settled)},
             {"read_mb_per_frame", read / 1e6 / settled},
+            {"messages_per_frame", messages / settled},
             {"loops_busy_share", loops_s / gateways_.size() / world_.scenario.traffic.seconds},
             {"hedged_share", hedged / ordered},
             {"cancelled_share", cancelled / drawn},

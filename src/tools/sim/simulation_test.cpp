@@ -38,6 +38,7 @@ TEST(Simulation, ServesWholeFramesDespiteStragglersAndChurn) {
 TEST(Simulation, SeeksCostDetailWhereBlocksAreLargeAndCold) {
   Scenario scenario = small_cluster();
   scenario.block = 256;
+  scenario.policy = parse_policy("bits:23");
   scenario.cache_mb = 25;
   scenario.disk_mb_per_s = 150;
   const Json without = simulate(scenario).figures;
@@ -46,6 +47,17 @@ TEST(Simulation, SeeksCostDetailWhereBlocksAreLargeAndCold) {
   EXPECT_GT(without["read_mb_per_frame"], 50);
   EXPECT_LT(with["read_mb_per_frame"], without["read_mb_per_frame"]);
   EXPECT_LT(with["median_db"], without["median_db"]);
+}
+
+TEST(Simulation, MessagesTakeHoldersTime) {
+  Scenario scenario = small_cluster();
+  scenario.traffic.seconds = 5;
+  scenario.message_us = 0;
+  const Json free = simulate(scenario).figures;
+  scenario.message_us = 1000;
+  const Json dear = simulate(scenario).figures;
+  EXPECT_GT(dear["processor_ms_per_frame"]["holders"].get<double>(),
+            free["processor_ms_per_frame"]["holders"].get<double>() + dear["messages_per_frame"].get<double>() / 2);
 }
 
 TEST(Simulation, AGatewaysLoopAndCoresTakeTime) {
