@@ -33,6 +33,14 @@ void add_row(const Row& row, Event& event) {
 
 Excuse excuse_of_running(const Attempt& attempt) { return attempt.is_hopeless ? Excuse::hopeless : Excuse::full; }
 
+// Whether its own reports have it through all such work before another holder could draw the task anew. A report that
+// is itself that far overdue says nothing.
+bool is_about_to_answer(const HolderModel& holder, Priority priority, Duration anew, Time now) {
+  const auto done_by = [&](const Backlog& backlog) { return backlog.free_at[static_cast<int>(priority)]; };
+  const Time back_by = std::max(done_by(holder.processor), done_by(holder.disk)) + holder.round_trip;
+  return std::chrono::abs(back_by - now) < anew;
+}
+
 // A later pass's backups pass all other detail, but never an urgent sketch.
 Priority as_ordered(Priority priority, bool is_sketch) {
   if (is_sketch) return std::min(priority, Priority::background);
@@ -191,7 +199,9 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(bool is_cheap, Time rescue, Tim
     if (is_link_full) return false;
     if (is_sketch_ && !is_urgent && now >= rescue) return true;
     if (attempt.expected > times_.safe(attempt.sent) || (now >= rescue && attempt.expected <= rescue)) return true;
-    return now - attempt.sent > patience * (attempt.expected - attempt.sent) + (is_urgent ? 0 : 1) * slack;
+    const Duration anew = attempt.expected - attempt.sent;
+    if (is_sketch_ && is_about_to_answer(holder, attempt.priority, anew, now)) return false;
+    return now - attempt.sent > patience * anew + (is_urgent ? 0 : 1) * slack;
   };
   std::vector<DrawingId> changed;
   tally_.overdue = {};

@@ -19,6 +19,11 @@ constexpr double kWeightOfHoles = 100;
 constexpr Duration kShortestReplan = 100ms;
 // A fleet with less waiting than this has nothing else to do.
 constexpr double kIdleBacklogSeconds = 0.015;
+// Only a backlog that lasts raises the price of holders so far.
+constexpr double kLogPriceOfSpareTime = 4;
+// Prices swing by so much from one moment to the next. A frame that asks again and again would buy a whole new pass in
+// the first dip, late, and mostly lose it.
+constexpr double kPriceOfDrawingAgain = 10;
 constexpr TaskId kMostPasses = 100;
 // In error, or 0.2 dB. Two plans for one view differ by as much by chance.
 constexpr double kClearGain = 1.05;
@@ -98,8 +103,9 @@ void FrameWork::begin_sketch(PassPlan sketch, Time now) {
   const FleetModel& fleet = frame_.fleet;
   sketch_cuts_ = sketch.cuts;
   const bool is_short = sketch.finish + FrameTimes::kHiccup > frame_.times.finish;
-  const bool has_twins = sketch.priority == Priority::urgent &&
-                         (is_short || fleet.urgent_share() < fleet.tuning.twins) &&
+  const bool has_spare_time =
+      fleet.urgent_share() < fleet.tuning.twins && fleet.prices.log_price(kHolders) < kLogPriceOfSpareTime;
+  const bool has_twins = sketch.priority == Priority::urgent && (is_short || has_spare_time) &&
                          std::ranges::max(sketch.demand) < fleet.tuning.twins / 10;
   sketch_.emplace(frame_, std::move(sketch),
                   Pass::Terms{policy_.hedges, planner_.error_of(sketch_cuts_), 1, true, has_twins}, now);
@@ -157,6 +163,9 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
     const double time_s = to_seconds(times.safe(now) - now);
     Tariff tariff = fleet.tariff(priority, time_s, to_seconds(times.finish - times.arrived), terms_.others > 0, now);
     if (is_free) tariff.price = {};
+    if (fleet.prices.is_contended() && !now_shown.cuts.is_coarsest()) {
+      for (double& price : tariff.price) price *= kPriceOfDrawingAgain;
+    }
     if (too_much_) {
       const Resource scarce = (*too_much_)[kDisks] > (*too_much_)[kHolders] ? kDisks : kHolders;
       tariff.room[scarce] = std::min(tariff.room[scarce], (*too_much_)[scarce] / 2);

@@ -402,9 +402,11 @@ bool Pass::is_failing() const {
   const bool is_disk_bound = plan_.demand[kDisks] > plan_.demand[kHolders];
   const bool is_past_mending =
       tally.last_resorts_declined >= std::max<double>(kManyDeclined, frame_.fleet.tuning.give_up * std::ssize(slots_));
+  // To finish it then takes less than a pass of half the size would.
+  const bool is_half_done = 2 * open_slots_ < slots_.size();
   if (!terms_.is_sketch)
     return !terms_.full_detail &&
-           (is_past_mending || (is_declined && !is_disk_bound && tally.declined >= kManyDeclined));
+           (is_past_mending || (is_declined && !is_disk_bound && !is_half_done && tally.declined >= kManyDeclined));
   if (is_declined && begun_ + 4 * duration() > times_.finish) return true;
   // The few near holders that answer long before the rest are no sample, so the pace of their results must agree.
   const Duration taken = tally.last_result - begun_;
