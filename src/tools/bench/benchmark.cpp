@@ -26,6 +26,11 @@ constexpr int kFeatureLimitMs = 5000;
 std::vector<Transfer> transfers_for(const Access& access, const DatasetState& dataset) {
   if (dataset.ready.empty())
     throw Fault(FaultKind::conflict, "not_ready", "the dataset has no timestep that is wholly saved");
+  // The automatic range suits a mesh's core, and would leave its overviews too dark to be wrong.
+  if (const Dataset& mesh = dataset.description; mesh.refined) {
+    auto transfers = transfers_for_whole(mesh.geometry, *read_back(access, mesh, dataset.ready.front(), 0));
+    if (!transfers.empty()) return transfers;
+  }
   const Json histogram = Client(access).call_json(
       "GET", fmt::format("/v1/datasets/{}/timesteps/{}/histogram", dataset.description.name, dataset.ready.front()));
   const Json& range = histogram.at("range");

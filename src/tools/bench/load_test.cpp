@@ -110,7 +110,10 @@ TEST(Figures, ADragsGapsEndWithTheFirstPictureAfterItsLastRequest) {
 
 TEST(Traffic, ZoomsInOnEveryTierOfAMeshWithColoursThatSuitIt) {
   const Geometry geometry{{32, 32, 32}, 16};
-  const std::vector<Zoom> zooms = zooms_into(geometry, *make_star(star_tree(geometry, 0, 10, 80), 0, 1, 1e8));
+  const std::unique_ptr<VolumeSource> star = make_star(star_tree(geometry, 0, 10, 80), 0, 1, 1e8);
+  const std::vector<Zoom> zooms = zooms_into(geometry, *star);
+  EXPECT_LT(20 * transfers_for_whole(geometry, *star).at(0).points.back().value,
+            zooms.back().transfers[0].points.back().value);
   ASSERT_EQ(zooms.size(), 9);
   EXPECT_LT(length(zooms.back().focus - Vec3{{16.496, 15.728, 16.176}}), zooms.back().height);
   EXPECT_GT(zooms.front().height, 100 * zooms.back().height);

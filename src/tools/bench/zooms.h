@@ -15,6 +15,9 @@ struct Zoom {
   std::vector<Transfer> transfers;
 };
 
+// Those that suit the values that fill most of a mesh's volume. Empty if they are all alike.
+std::vector<Transfer> transfers_for_whole(const Geometry& geometry, const VolumeSource& timestep);
+
 // One for each tier but the first, which shows that tier's leaves around the finer ones. It reads a few of them.
 std::vector<Zoom> zooms_into(const Geometry& geometry, const VolumeSource& timestep);
 
