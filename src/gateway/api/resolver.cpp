@@ -151,9 +151,11 @@ Async<std::shared_ptr<const ValueHistogram>> Resolver::values_for(std::shared_pt
 }
 
 Quantile quantile_of(const ValueHistogram& values) {
-  return [&values](double share) {
+  Quantile quantile = [&values](double share) {
     return share == 0 ? values.min() : share == 1 ? values.max() : values.quantile(share);
   };
+  if (values.is_refined()) quantile.by_volume = [&values](double share) { return values.quantile_by_volume(share); };
+  return quantile;
 }
 
 }  // namespace dlvr

@@ -8,7 +8,11 @@
 namespace dlvr {
 
 // Gives the value below which this share of a timestep's voxels lies: at 0 their minimum, and at 1 their maximum.
-using Quantile = std::function<double(double share)>;
+struct Quantile : std::function<double(double share)> {
+  using function::function;
+
+  std::function<double(double share)> by_volume;  // The same for a share of the volume. Only a refined mesh has it.
+};
 
 constexpr int kMaxLayers = 32;
 

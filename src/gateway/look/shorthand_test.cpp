@@ -33,6 +33,19 @@ Rgb colour_at(const Transfer& transfer, double value) {
   return mix(after[-1].colour, after->colour, (value - after[-1].value) / (after->value - after[-1].value));
 }
 
+TEST(Shorthand, AMeshsOpacitySuitsWhatFillsItsVolumeAndItsRangeSuitsItsVoxels) {
+  Quantile mesh = over_decades;
+  mesh.by_volume = [](double share) { return over_decades(0.35 * share); };
+  const Transfer uniform = expanded("{}", over_decades).request.view.transfer;
+  const Transfer refined = expanded("{}", mesh).request.view.transfer;
+  EXPECT_EQ(refined.points, uniform.points);
+  double opacity = 0;
+  for (int n = 0; n < 100; ++n)
+    opacity += opacity_at(refined, std::max(mesh.by_volume(n / 100.0), refined.points[0].value)) / 100;
+  EXPECT_NEAR(opacity * 58 / refined.unit_length, 1.2, 0.3) << "the volume is about 58 deep";
+  EXPECT_LT(refined.unit_length, uniform.unit_length / 10);
+}
+
 TEST(Shorthand, TheScaleSuitsTheValues) {
   const auto chosen = [](const Quantile& quantile) { return expanded("{}", quantile).shorthand["transfer"]; };
   EXPECT_EQ(chosen(even)["scale"], "linear");

@@ -24,6 +24,7 @@ constexpr double kColourTolerance = 1.0 / 255;
 constexpr double kClosestKnots = 1e-9;
 constexpr double kMeanOpticalDepth = 1.2;  // Through the volume, under an automatic unit_length.
 constexpr double kMostOpticalDepth = 13;   // The same, if its values were spread evenly over the range.
+constexpr double kUnseenVolume = 0.0005;
 
 // Opacity by the distance from zero, as a share of the way to the further end of the range.
 const std::vector<Style::CurvePoint> kRisingCurve = {{0.05, 0}, {0.3, 0.05}, {0.6, 0.3}, {1, 1}};
@@ -148,16 +149,22 @@ TransferPoint point_at(const Style& style, const Colormap& colormap, double posi
   return point_at(style, colormap.at(position), position);
 }
 
-// Makes the volume translucent on average, whether it is filled or nearly empty.
+// Makes the volume translucent on average, whether it is filled or nearly empty. Of a refined mesh's range, only
+// the part counts that fills some volume: its core may have most of the voxels, and be smaller than a pixel.
 double choose_unit_length(const Style& style, const Quantile& quantile, double depth) {
   constexpr int kSamples = 500;
   const Colormap colormap = *Colormap::named(style.colormap);
+  const auto position_at = [&](double share) {
+    return style.axis.position_of(quantile.by_volume ? quantile.by_volume(share) : quantile(share));
+  };
+  const double low = quantile.by_volume ? std::clamp(position_at(kUnseenVolume), 0.0, 1.0) : 0,
+               high = quantile.by_volume ? std::clamp(position_at(1 - kUnseenVolume), 0.0, 1.0) : 1;
   double over_voxels = 0, over_range = 0;  // Mean opacities.
   for (int n = 0; n < kSamples; ++n) {
     const double share = (n + 0.5) / kSamples;
-    const double position = std::clamp(style.axis.position_of(quantile(share)), -2.0, 3.0);
+    const double position = std::clamp(position_at(share), -2.0, 3.0);
     over_voxels += point_at(style, colormap, position).opacity / kSamples;
-    over_range += point_at(style, colormap, share).opacity / kSamples;
+    over_range += point_at(style, colormap, low + share * (high - low)).opacity / kSamples;
   }
   return depth * std::max({over_voxels / kMeanOpticalDepth, over_range / kMostOpticalDepth, 1e-3});
 }

@@ -10,6 +10,8 @@ namespace dlvr {
 namespace {
 
 constexpr size_t kSampledBlocks = 256;
+// Leaves that together fill less of the volume are left out of the shares by volume.
+constexpr double kNegligibleVolume = 1e-4;
 
 void sort_apart(std::vector<double>& edges) {
   std::ranges::sort(edges);
@@ -169,11 +171,21 @@ double interpolate(const std::vector<double>& xs, const std::vector<double>& ys,
   return std::lerp(ys[n - 1], ys[n], (x - xs[n - 1]) / (xs[n] - xs[n - 1]));
 }
 
+void make_cumulative_shares(std::vector<double>& counts) {
+  std::partial_sum(counts.begin(), counts.end(), counts.begin());
+  if (const double total = counts.empty() ? 0 : counts.back(); total > 0) {
+    for (double& count : counts) count /= total;
+  }
+}
+
 }  // namespace
 
 ValueHistogram::ValueHistogram(const BlockTree& tree, std::span<const Summary> summaries)
-    : edges_(choose_edges(summaries)), shares_(edges_.size()) {
+    : edges_(choose_edges(summaries)), shares_(edges_.size()), volume_shares_(tree.is_uniform() ? 0 : edges_.size()) {
   DLVR_CHECK(summaries.size() == tree.leaf_count());
+  const Index3& shape = tree.geometry().shape;
+  const auto refined_axes = static_cast<int>(3 - std::ranges::count(shape, 1));
+  const double least_volume = kNegligibleVolume * static_cast<double>(IndexBox{{}, shape}.count()) / tree.leaf_count();
   std::vector<Band> bands, vague;
   for (BlockId block = 0; block < summaries.size(); ++block) {
     const Summary& summary = summaries[block];
@@ -189,12 +201,13 @@ ValueHistogram::ValueHistogram(const BlockTree& tree, std::span<const Summary> s
       const bool is_vague = is_knee_raised(summary) && band.low < knee && band.high > -knee;
       is_vague ? vague.push_back({band.voxels, band.low, band.high, summary.knee}) : spread(band, edges_, shares_);
     }
+    const double voxel = std::ldexp(1, -refined_axes * tree.leaf(block).tier);
+    if (!is_refined() || voxel * static_cast<double>(voxels) < least_volume) continue;
+    for (const Band& band : bands) spread({voxel * band.voxels, band.low, band.high}, edges_, volume_shares_);
   }
   spread_like_the_rest(vague, edges_, shares_);
-  std::partial_sum(shares_.begin(), shares_.end(), shares_.begin());
-  if (const double total = shares_.back(); total > 0) {
-    for (double& share : shares_) share /= total;
-  }
+  make_cumulative_shares(shares_);
+  make_cumulative_shares(volume_shares_);
 }
 
 ValueHistogram::ValueHistogram(const ValueHistogram& one, const ValueHistogram& other)
@@ -208,10 +221,14 @@ ValueHistogram::ValueHistogram(const ValueHistogram& one, const ValueHistogram& 
   edges_.insert(edges_.end(), other.edges_.begin(), other.edges_.end());
   sort_apart(edges_);
   shares_.clear();
+  volume_shares_.clear();
   const double weight = static_cast<double>(other.finite_voxels_) / finite_voxels_;
   for (const double edge : edges_) {
     const double share = std::lerp(one.share_below(edge), other.share_below(edge), weight);
     shares_.push_back(shares_.empty() ? share : std::max(share, shares_.back()));
+    if (!one.is_refined() && !other.is_refined()) continue;
+    const double by_volume = std::lerp(one.share_of_volume_below(edge), other.share_of_volume_below(edge), weight);
+    volume_shares_.push_back(is_refined() ? std::max(by_volume, volume_shares_.back()) : by_volume);
   }
 }
 
@@ -220,6 +237,14 @@ double ValueHistogram::share_below(double value) const {
 }
 
 double ValueHistogram::quantile(double share) const { return share > 0 ? interpolate(shares_, edges_, share) : min(); }
+
+double ValueHistogram::share_of_volume_below(double value) const {
+  return value < min() ? 0 : interpolate(edges_, is_refined() ? volume_shares_ : shares_, value);
+}
+
+double ValueHistogram::quantile_by_volume(double share) const {
+  return share > 0 ? interpolate(is_refined() ? volume_shares_ : shares_, edges_, share) : min();
+}
 
 std::vector<double> ValueHistogram::bins(double low, double high, int count, Scale scale) const {
   std::vector<double> voxels(count);

@@ -33,14 +33,21 @@ class ValueHistogram {
   // between share_below(0) and 1.
   double quantile(double share) const;
 
+  // The same by volume, where that differs: the deep tiers of a mesh have many voxels and fill almost nothing.
+  bool is_refined() const { return !volume_shares_.empty(); }
+  double quantile_by_volume(double share) const;
+
   // How many voxels lie in each of `count` even bins from `low` to `high`. A log scale needs 0 < low.
   std::vector<double> bins(double low, double high, int count, Scale scale) const;
 
  private:
+  double share_of_volume_below(double value) const;
+
   int64_t finite_voxels_ = 0, no_data_voxels_ = 0;
   double least_positive_ = 0;
-  std::vector<double> edges_;   // Rising strictly.
-  std::vector<double> shares_;  // At or below each edge.
+  std::vector<double> edges_;          // Rising strictly.
+  std::vector<double> shares_;         // At or below each edge.
+  std::vector<double> volume_shares_;  // Likewise. Empty if all voxels have one size.
 };
 
 }  // namespace dlvr

@@ -179,5 +179,21 @@ TEST(ValueHistogram, HandlesAConstantAndNothing) {
   EXPECT_EQ(empty.bins(0, 1, 1, Scale::linear), std::vector<double>{0});
 }
 
+TEST(ValueHistogram, WeighsARefinedMeshsVoxelsByTheirVolumeToo) {
+  const Geometry one{{16, 16, 16}, 16};
+  const auto summary_of = [&](float value) { return summarize_field(one, [=](int, int, int) { return value; })[0]; };
+  const BlockTree tree = BlockTree::parse(one, "11100000000" + std::string(14, '0'));
+  std::vector<Summary> summaries;
+  tree.for_each_leaf([&](BlockId /*id*/, const TreeBox& leaf) { summaries.push_back(summary_of(leaf.tier)); });
+  const ValueHistogram histogram(tree, summaries);
+  EXPECT_NEAR(histogram.quantile(0.6), 2, 0.5);
+  for (const ValueHistogram& each : {histogram, ValueHistogram(histogram, histogram)}) {
+    EXPECT_EQ(std::ceil(each.quantile_by_volume(0.87)), 1);
+    EXPECT_EQ(std::ceil(each.quantile_by_volume(0.88)), 2);
+    EXPECT_EQ(std::ceil(each.quantile_by_volume(0.99)), 3);
+  }
+  EXPECT_FALSE(ValueHistogram(one, {{summary_of(1)}}).is_refined());
+}
+
 }  // namespace
 }  // namespace dlvr
