@@ -56,7 +56,7 @@ def around(point):
 
 
 def plotfile(folder, blocks, fields, time=0.0, coordinates=0):
-    """Cells that finer ones cover hold -7, which must never be seen. Coordinates 1 are r and z."""
+    """Cells that finer ones cover hold -7, which must never be seen. Coordinates 1 are r and z, and 2 r and theta."""
 
     def row(numbers):
         return " ".join(map(str, numbers))

@@ -144,14 +144,30 @@ def test_what_cannot_be_kept_is_refused(tmp_path, ratios, field, options, words)
         Loaded(str(run), **options)
 
 
-def test_so_is_a_ratio_of_three():
+@pytest.mark.parametrize("max_tier", [None, 0])
+def test_a_mesh_that_refines_by_three_is_averaged(max_tier):
     grids = [
-        {"left_edge": [0] * 3, "right_edge": [3.0**-level] * 3, "level": level, "dimensions": [3] * 3}
-        | {"density": (np.ones((3, 3, 3)), "g/cm**3")}
-        for level in range(2)
+        {"left_edge": [0] * 3, "right_edge": [3.0**-level] * 3, "level": level, "dimensions": [18] * 3}
+        | {"density": (np.random.default_rng(level).random((18,) * 3) + 10**level, "g/cm**3")}
+        for level in range(3)
     ]
-    with pytest.raises(BadVolume, match=r"3 x 3 x 3 times as fine.*from_yt"):
-        Loaded(yt.load_amr_grids(grids, [3] * 3, refine_by=3))
+    run = yt.load_amr_grids(grids, [18] * 3, refine_by=3)
+    loaded = Loaded(run, max_tier=max_tier, processes=2)
+    assert loaded.tree.finest_tier == (4 if max_tier is None else 0)
+    assert loaded.integral() == pytest.approx(float(run.all_data()[MASS].sum()), rel=1e-6)
+    with pytest.raises(BadVolume, match="load its density"):
+        Loaded(run, [MASS])
+
+
+@pytest.mark.parametrize("depth", [1, 6])
+def test_so_is_a_stretched_one(tmp_path, depth):
+    faces = np.geomspace(1, 101, 41), np.linspace(-1, 1, 21), np.linspace(0, 3, depth + 1)
+    density = np.random.default_rng(0).random((40, 20, depth)) + (np.arange(40) == 0)[:, None, None]
+    loaded = Loaded(mesh_files.athena(tmp_path / "a.athdf", faces, {"rho": density}))
+    centres, sides, values = loaded.voxels()
+    assert loaded.integral() == pytest.approx(np.einsum("i,j,k,ijk", *map(np.diff, faces), density), rel=1e-6)
+    assert np.all(sides[:, 0] <= np.diff(faces[0])[np.searchsorted(faces[0], centres[:, 0]) - 1] * 1.01)
+    assert values.max() == np.float32(density.max())
 
 
 def test_a_plotfile_may_name_both_castro_and_amrex(tmp_path):
@@ -253,6 +269,13 @@ def test_a_refined_run_in_r_and_z_is_turned_about_its_axis(tmp_path):
     assert loaded.integral() == pytest.approx(float((cells[DENSITY] * rings).sum().d), rel=0.01)
     centres, _, values = loaded.voxels()
     assert np.linalg.norm(centres[np.nanargmax(values)] - [0, 0, 1.5]) < 0.04 and np.nanmin(values) > 0
+
+
+def test_so_is_one_in_r_and_theta(tmp_path):
+    blocks = Blocks((16, 16), [2], around(np.array([0.6, 0.6])), low=0.5, step=[1 / 16, 1 / 8])
+    loaded = Loaded(str(plotfile(tmp_path / "plt", blocks, {"density": lambda r, t, _: r < 1}, coordinates=2)))
+    assert loaded.integral() == pytest.approx(2 * np.pi * 0.875 / 3 * (np.cos(0.5) - np.cos(2.5)), rel=0.01)
+    assert np.nanmin(loaded.voxels()[2]) == 0
 
 
 def test_a_run_in_r_and_phi_is_a_slab(tmp_path):

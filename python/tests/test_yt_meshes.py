@@ -330,7 +330,7 @@ def test_athenas_logarithmic_radii_load_with_any_yt(tmp_path):
     run = athena(tmp_path / "b.athdf", faces, {"rho": 0 * CUBE + (np.arange(8) < 2)[:, None, None]}, "spherical_polar")
     assert integral(from_yt(run, DENSITY, edges="dilute")) == pytest.approx((8**0.5 - 1) * 4 / 3 * np.pi, rel=0.01)
     if not hasattr(run.index, "grids"):
-        with pytest.raises(BadVolume, match=r"use yt 4\.4"):
+        with pytest.raises(BadVolume, match=r"Use yt 4\.4"):
             from_yt(run, ("index", "r"))
 
 

@@ -112,3 +112,8 @@ def cells_meeting(sizes: Indices, low: Indices, high: Indices, other_sizes: Indi
     """The box of another level's cells that meet this box of one level's."""
     finer, coarser = -(-other_sizes // sizes), -(-sizes // other_sizes)
     return low * finer // coarser, -(-high * finer // coarser)
+
+
+def overlaps(bins: Floats | Indices, cells: Floats) -> Floats:
+    """The length that each bin shares with each cell. Both are given by their edges."""
+    return np.asarray(np.maximum(np.minimum.outer(bins[1:], cells[1:]) - np.maximum.outer(bins[:-1], cells[:-1]), 0))

@@ -22,7 +22,7 @@ from ..errors import BadVolume
 from ..grid import Axis, Extent
 from ..quantities import in_units
 from .edges import Coverage, balance_of, require_balanced, require_edges
-from .pasting import Floats
+from .pasting import Floats, overlaps
 from .polar import Shares
 
 Box = tuple[slice, ...]
@@ -230,11 +230,6 @@ class Resampled:
         return list(map(Coverage, totals[0], totals[1], totals[2] if with_voids else [0] * shape[0], holds_centre))
 
 
-def _overlaps(bins: npt.NDArray[Any], cells: Floats) -> Floats:
-    """The length that each bin shares with each cell. Both are given by their edges."""
-    return np.asarray(np.maximum(np.minimum.outer(bins[1:], cells[1:]) - np.maximum.outer(bins[:-1], cells[:-1]), 0))
-
-
 class _Cells:
     """A box of one grid's cells."""
 
@@ -267,8 +262,8 @@ class _Cells:
 
         radii = _RING * np.arange(rings.start, rings.stop + 1)
         if self._is_cylindrical:
-            layers = _overlaps(np.arange(z.start, z.stop + 1), (theta - cubes.start[2]) / step)
-            in_rings = np.tensordot(layers, np.tensordot(_overlaps(radii**2, (r / step) ** 2) / 2, terms, 1), (1, 1))
+            layers = overlaps(np.arange(z.start, z.stop + 1), (theta - cubes.start[2]) / step)
+            in_rings = np.tensordot(layers, np.tensordot(overlaps(radii**2, (r / step) ** 2) / 2, terms, 1), (1, 1))
         else:
             upright = Shares(r / step, theta, meet_radii, partial(bounds.meet, 1), is_revolved=True)
             in_rings = upright.summed(terms, (cubes.start[2] / step, 1, z), (0, _RING, rings))  # By z, ring and phi.

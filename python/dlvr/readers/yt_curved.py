@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -24,9 +24,7 @@ _LENGTH_SLACK, _ANGULAR_SLACK = 1e-12, 1e-6
 
 def require_intensive(field: Field, extensive: bool | None) -> None:
     if field.keeps_its_sum(extensive):
-        raise BadVolume(
-            f"{field.name} grows with a cell's volume. On a {field.mesh.geometry} grid, load its density instead."
-        )
+        raise BadVolume(f"{field.name} grows with a cell's volume. On this grid, load its density instead.")
 
 
 def _axes_of(mesh: Mesh) -> list[int]:
@@ -42,17 +40,10 @@ def _is_flat(mesh: Mesh) -> bool:
     return mesh.geometry == "cylindrical" and not mesh.is_resolved[_axes_of(mesh)[1]]
 
 
-def _edges_of(grid: Any, axis: int) -> Floats:
-    low, high = float(grid.LeftEdge.d[axis]), float(grid.RightEdge.d[axis])
-    if not hasattr(grid, "cell_widths"):
-        return np.linspace(low, high, int(grid.ActiveDimensions[axis]) + 1)
-    return np.concatenate([[low], low + np.cumsum(np.asarray(grid.cell_widths[axis], float))[:-1], [high]])
-
-
 def _grid(fields: Sequence[Field], number: int, cubes: Cubes) -> CurvedGrid:
     mesh = fields[0].mesh
     grid, axes, is_cylindrical = mesh.grids[number], _axes_of(mesh), mesh.geometry == "cylindrical"
-    r, polar, phi = (_edges_of(grid, axis) for axis in axes)
+    r, polar, phi = (mesh.edges_of(grid, axis) for axis in axes)
     # A run without a coordinate is the same all along it, whatever width yt gives it.
     if _is_flat(mesh):
         polar = cubes.start[2] + cubes.step * np.array([0.0, cubes.shape[0]])

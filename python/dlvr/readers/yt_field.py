@@ -113,8 +113,8 @@ class Field:
         self._inputs = _inputs_of(dataset, self.name)
         needs = [need for used in self._inputs.values() for need in used.validators]
         self.reach = max((getattr(need, "ghost_zones", 0) for need in needs), default=0)  # In neighbours on each side.
-        if hasattr(dataset, "misplaces_cells") and (self.reach or any(fluid == "index" for fluid, _ in self._inputs)):
-            raise BadVolume(f"{self.name} depends on where the stretched cells lie. For that, use yt 4.4 or a newer.")
+        if mesh.misplaces_cells and (self.reach or any(fluid == "index" for fluid, _ in self._inputs)):
+            raise BadVolume(f"{self.name} depends on where the cells lie, which yt gets wrong. Use yt 4.4, or a newer.")
         self._own_units = dataset.quan(1, info.output_units).units
         self.units = (
             dataset.quan(1, self._own_units).to(units).units if units else mesh.units.of_values(self._own_units)
@@ -166,7 +166,9 @@ class Field:
     def _require_neighbours(self) -> None:
         mesh, problem = self.mesh, ""
         ratios = (mesh.dataset.relative_refinement(n, n + 1) for n in range(mesh.levels.max(initial=0)))
-        if len({grid.Level for grid in mesh.grids if not grid.Parent}) > 1:
+        if mesh.is_stretched:
+            problem = "yt takes the stretched cells for equal ones"
+        elif len({grid.Level for grid in mesh.grids if not grid.Parent}) > 1:
             problem = "yt has none where the level changes in a mesh that stores only its finest blocks"
         elif any(np.any(ratio != 2) for ratio in ratios):
             problem = "yt gets them wrong unless every level refines by 2"

@@ -64,10 +64,7 @@ class _EvenGrid:
             for cells in field.in_cells(mesh.corner(sizes, low), mesh.corner(sizes, high)):
                 canvas.add_cells(*cells)
         if not self._allow_gaps and len(gaps := canvas.gaps()):
-            raise BadVolume(
-                f"yt's cells do not fill the voxel at {mesh.corner(sizes, gaps[0])} in code_length. If the mesh is "
-                "meant to have gaps, give allow_gaps=True to from_yt, and they will have no data."
-            )
+            raise mesh.gap_at(sizes, gaps[0])
         return canvas.values()
 
 
@@ -177,6 +174,8 @@ def from_yt(
     if level is not None and not (isinstance(level, numbers.Integral) and 0 <= level <= _DEEPEST_LEVEL):
         raise BadVolume(f"the level is a whole number from 0 to {_DEEPEST_LEVEL}, not {level!r}")
     mesh = Mesh(one_dataset(dataset), periodic)
+    if mesh.geometry == "cartesian" and mesh.is_stretched:
+        raise BadVolume("its grid is stretched, and from_yt takes only equal cells. Load it with client.ingest.")
     if level if mesh.geometry != "cartesian" else (side, edges) != (None, None):
         raise BadVolume("a spherical or cylindrical dataset takes a side and edges, and any other a level")
     source = field_of(mesh, field, units, length_units, field_parameters or {})

@@ -58,22 +58,13 @@ class CartesianLeaves:
         for volume, found in zip(volumes, ranges, strict=True):
             volume.require_kept_by_float32(found)
         if (gap := canvas.finish(is_needed)) is not None and not self._allow_gaps:
-            raise BadVolume(
-                f"yt's cells do not fill the voxel at {self._mesh.corner(tree.shape_at(gap[0]), gap[1:])} in "
-                "code_length. If the mesh is meant to have gaps, give --allow-gaps (allow_gaps=True), and they will "
-                "have no data."
-            )
+            raise self._mesh.gap_at(tree.shape_at(gap[0]), gap[1:])
         return canvas.fields
 
     def _tier_of(self, sizes: Indices) -> int:
-        ratios = (sizes // self._mesh.root_sizes).tolist()
-        tier = max(ratios).bit_length() - 1
-        if ratios != [1 << tier if side > 1 else 1 for side in self.shape]:
-            raise BadVolume(
-                f"one of its levels is {' x '.join(map(str, ratios))} times as fine as the first, and a refined "
-                "dataset halves all sides of its voxels at once. dlvr.from_yt resamples it on one level."
-            )
-        return int(tier)
+        if (tier := self._mesh.tier_of(sizes)) is None:
+            raise BadVolume("its octree does not halve all sides of its cells. dlvr.from_yt resamples it on one level.")
+        return tier
 
     @cached_property
     def _grid_tiers(self) -> Indices:

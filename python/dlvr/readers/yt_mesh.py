@@ -20,7 +20,7 @@ _PRESUMED_PERIODIC = {"AthenaDataset", "AthenaPPDataset", "EnzoEDataset", "Gadge
 
 
 def _geometry_of(dataset: Any) -> str:
-    """Raises BadVolume unless its cells are equal boxes on each level, or lie in spherical or cylindrical grids."""
+    """Raises BadVolume unless its cells are boxes, or lie in spherical or cylindrical grids."""
     geometry = str(getattr(dataset.geometry, "value", dataset.geometry))
     grids = getattr(dataset.index, "grids", [])[:1]
     if (order := "".join(dataset.coordinates.axis_order)) != "xyz" and sorted(order) == list("xyz"):
@@ -32,8 +32,6 @@ def _geometry_of(dataset: Any) -> str:
         problem = "its spherical mesh is not made of grids (dlvr.from_spherical takes its array)"
     elif geometry not in ("cartesian", "spectral_cube"):
         problem = f"its grid is {geometry}"
-    elif any(hasattr(grid, "cell_widths") for grid in grids):
-        problem = "its grid is stretched"
     elif hasattr(dataset.index, "meshes"):
         problem = "its mesh is stretched or unstructured"
     else:
@@ -106,7 +104,12 @@ class Mesh:
         self.levels = np.array([grid.Level for grid in self.grids], np.int64)
         self.root_sizes = np.array(dataset.domain_dimensions, np.int64)
         self.firsts = self.stops = np.zeros((0, 3), np.int64)
-        if self.grids and self.geometry == "cartesian":
+        self.is_stretched = any(hasattr(grid, "cell_widths") for grid in self.grids[:1])
+        # yt 4.1 takes a spherical plotfile's cells to reach from pole to pole.
+        spans_poles = hasattr(dataset.index, "level_dds") and dataset.index.level_dds[0, 1] == np.pi
+        is_misread = self.geometry == "spherical" and self.is_resolved[1] and spans_poles
+        self.misplaces_cells = is_misread or hasattr(dataset, "misplaces_cells")  # In the fields that it derives.
+        if self.grids and self.geometry == "cartesian" and not self.is_stretched:
             self._place_grids()
 
     def sizes_at(self, level: int) -> Indices:
@@ -115,6 +118,28 @@ class Mesh:
         known = min(level, getattr(dataset.index, "max_level", level))  # A plotfile has ratios only for its own levels.
         ratio = dataset.relative_refinement(0, known) * np.power(dataset.refine_by, level - known)
         return np.asarray(self.root_sizes * np.where(self.is_resolved, ratio, 1), np.int64)
+
+    def tier_of(self, sizes: Indices) -> int | None:
+        """How often the coarsest level's cells must be halved to give this level's, if that gives them."""
+        ratios = (sizes // self.root_sizes).tolist()
+        tier = int(max(ratios)).bit_length() - 1
+        return tier if ratios == [1 << tier if side > 1 else 1 for side in self.root_sizes] else None
+
+    def edges_of(self, grid: Any, axis: int) -> Floats:
+        """Those of a grid's cells."""
+        low, high, count = float(grid.LeftEdge.d[axis]), float(grid.RightEdge.d[axis]), int(grid.ActiveDimensions[axis])
+        if self.is_stretched:
+            return np.concatenate([[low], low + np.cumsum(np.asarray(grid.cell_widths[axis], float))[:-1], [high]])
+        if self.misplaces_cells and self.is_resolved[axis]:
+            shares = (grid.start_index[axis] + np.array([0, count])) / self.sizes_at(grid.Level)[axis]
+            low, high = self.left[axis] + shares * (self.right - self.left)[axis]
+        return np.linspace(low, high, count + 1)
+
+    def gap_at(self, sizes: Indices, voxel: Indices) -> BadVolume:
+        return BadVolume(
+            f"yt's cells do not fill the voxel at {self.corner(sizes, voxel)} in code_length. If the mesh is meant to "
+            "have gaps, give allow_gaps=True (--allow-gaps), and they will have no data."
+        )
 
     def _place_grids(self) -> None:
         rows = [grid.id - grid._id_offset for grid in self.grids]

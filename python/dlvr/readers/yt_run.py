@@ -131,19 +131,22 @@ class Output:
             self.is_curved = mesh.geometry != "cartesian"
             if not self.is_curved and any(it is not None for it in (reading.low, reading.high, reading.edges)):
                 raise BadVolume("a Cartesian mesh is loaded whole, so it takes no --min, --max or --edges")
-            for each in self._fields if self.is_curved else ():
-                require_intensive(each, reading.extensive)
             self._put_on(cubes or (self._cubes_around(header.domain) if self.is_curved else None))
 
     def _put_on(self, cubes: Cubes | None) -> None:
         from .yt_leaves import CartesianLeaves
+        from .yt_uneven import UnevenLeaves
 
-        reading, self.cubes = self._reading, cubes
-        self._leaves: LeafMesh = (
-            curved_leaves(self._fields, cubes, reading.allow_gaps, reading.edges)
-            if cubes
-            else CartesianLeaves(self._fields, self._length_units, reading.extensive, reading.allow_gaps)
-        )
+        mesh, fields, reading, self.cubes = self._mesh, self._fields, self._reading, cubes
+        self._leaves: LeafMesh
+        if cubes:
+            self._leaves = curved_leaves(fields, cubes, reading.allow_gaps, reading.edges)
+        elif mesh.is_stretched or any(mesh.tier_of(mesh.sizes_at(level)) is None for level in np.unique(mesh.levels)):
+            self._leaves = UnevenLeaves(fields, self._length_units, reading.allow_gaps)
+        else:
+            self._leaves = CartesianLeaves(fields, self._length_units, reading.extensive, reading.allow_gaps)
+        for each in () if isinstance(self._leaves, CartesianLeaves) else fields:
+            require_intensive(each, reading.extensive)
 
     def _cubes_around(self, domain: Floats) -> Cubes:
         bare_units = self._reading.length_units or "code_length"
