@@ -53,10 +53,9 @@ a loop for whole blocks of tier 0, and asking only once whether a cut touches a 
 
 The tests hold the index to a plain recursive model on 200 seeded trees. They hold the order to a test of every pair of boxes, which solves for a ray through both. They caught each of eight bugs that we planted.
 
-## What works with splits today
+## What came after
 
-`BlockTree`, `front_to_back`, `ValueHistogram`, `Looks::meet_neighbours`, and `RankedView`'s order and pieces take any tree. The histogram and the looks are tested only on uniform ones. `TimestepFacts` carries one, but the catalog always gives it a uniform one.
-`Ranker::rank` and `for_each_drawn_block` stop the process on a tree with splits.
+The lists below were the plan for that work. [Drawing any box](drawing-any-box.md) tells what became of the frame path.
 
 A `Geometry` converts to a tree silently, so that uniform callers stay short. **To have the compiler list the callers that pass a geometry where a timestep's tree belongs, make that constructor `explicit`.**
 Those that build `BlockTree tree(geometry)` themselves are marked † below, and need only be handed the real one.

@@ -90,8 +90,10 @@ double TaskRenderer::prepare(Slice& slice) {
     waiting_since.reset();
     const Subject& subject = *job.subject;
     try {
+      std::vector<Scene> scenes = bricks_.scenes_for(job);
+      for (Scene& scene : scenes) scene.layers = job.task.ids.empty() ? 0 : job.task.layers;
       workspace.caster.emplace(subject.geometry, subject.view, optics_for(subject.view.transfer), job.task.scenes,
-                               bricks_.scenes_for(job));
+                               std::move(scenes));
     } catch (const Fault& fault) {
       spdlog::debug("cannot draw: {}", fault.what());
       workspace.failure = failure_of(fault);

@@ -34,7 +34,7 @@ BoxFinder::BoxFinder(const Geometry& geometry, const View& view, const Stage& st
     : geometry_(geometry),
       stage_(stage),
       optics_(optics),
-      rule_(geometry, view, optics.sensitivities),
+      rule_(geometry, view, optics.sensitivities, scene.layers),
       has_surfaces_(view.surfaces),
       colouring_(view.colour_by ? std::make_unique<Colouring>(view) : nullptr),
       scene_(std::move(scene)),

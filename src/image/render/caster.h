@@ -29,6 +29,7 @@ struct Scene {
   std::vector<std::shared_ptr<const Brick>> bricks;
   // Likewise of the view's `colour_by` field, each at the level of the first. Null, or none at all, stands for no data.
   std::vector<std::shared_ptr<const Brick>> colours;
+  uint32_t layers = 0;  // As RoundingRule takes them.
 };
 
 // Draws a scene's blocks front to back. One caster may draw on many threads at once.

@@ -72,6 +72,7 @@ std::vector<Light> draw(const BlockTree& tree, const VoxelSource& field, const V
     const bool is_in_parts = tree.geometry().block >= kLeastBlockWithParts && random() % 4 == 0;
     std::ranges::copy(is_in_parts ? tree.octants(leaf) : std::vector{leaf}, std::back_inserter(boxes));
   });
+  const uint32_t layers = most_layers(boxes);
   std::vector<TreeRange> ranges;
   std::vector<Scene> scenes;
   for (const uint32_t n : front_to_back(tree.geometry(), view.camera, boxes)) {
@@ -79,6 +80,7 @@ std::vector<Light> draw(const BlockTree& tree, const VoxelSource& field, const V
     detail.set(tree.id_of(boxes[n]), part_of(boxes[n]), level);
     ranges.push_back(TreeRange::of(boxes[n]));
     Scene& scene = scenes.emplace_back(ranges.back().places);
+    scene.layers = layers;
     scene.bricks = {level == kMissing ? nullptr : brick_of(field, tree, boxes[n], level)};
     if (view.colour_by) scene.colours = {level == kMissing ? nullptr : brick_of(second, tree, boxes[n], level)};
   }
@@ -125,6 +127,22 @@ void check_random_trees(const Kind& kind) {
     }
   }
   EXPECT_TRUE(tinted > 100 || GTEST_FLAG_GET(shuffle));
+}
+
+TEST(SceneStack, DrawsADeepLeafAsQuicklyAsTheSameBlockOfASmallVolume) {
+  const auto effort_at = [](int tier) {
+    const double spacing = std::ldexp(1, tier);
+    const BlockTree tree(Geometry{{16, 16, 16}, 16, {}, {{spacing, spacing, spacing}}});
+    const TreeRange leaf = TreeRange::of(TreeBox::block({}, tier));
+    Voxels voxels{0, tree.voxels_of(leaf.first(), 0, kBorder), {}};
+    for (int64_t n = 0; n < voxels.box.count(); ++n) voxels.values.push_back(1 + 0.1F * voxels.box.at(n)[0]);
+    const View view{
+        64, 64, {{{50, 31, 23}}, {{8, 8, 8}}, {{0, 0, 1}}}, {Scale::linear, 16, {{1.2, {}, 0}, {2, {1, 1, 1}, 2}}}};
+    const Scene scene{leaf.places, {make_brick(tree.geometry(tier), std::move(voxels))}, {}, 300};
+    Stripe stripe;
+    return SceneStack(tree.geometry(), view, make_optics(view.transfer), {&leaf, 1}, {scene}).draw(4, false, stripe);
+  };
+  EXPECT_LT(effort_at(24), 1.2 * effort_at(0));
 }
 
 TEST(SceneStack, EqualsTheReferenceAtAnyZoom) { check_random_trees({}); }
