@@ -82,6 +82,10 @@ class PosixFile : public File {
     }
   }
 
+  void prefetch(uint64_t offset, uint64_t size) override {
+    calls_.checked("prefetch", [&] { return ::posix_fadvise(fd_, offset, size, POSIX_FADV_WILLNEED); });
+  }
+
   void punch_hole(uint64_t offset, uint64_t size) override {
     calls_.checked("punch a hole",
                    [&] { return ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size); });
@@ -137,6 +141,8 @@ class DirectFile final : public PosixFile {
     }
     return true;
   }
+
+  void prefetch(uint64_t /*offset*/, uint64_t /*size*/) override {}
 
  private:
   static constexpr size_t kLargestSectorBytes = 64 << 10, kWindowBytes = 2 << 20;

@@ -21,6 +21,9 @@ class File {
   [[nodiscard]] virtual bool read(uint64_t offset, std::span<std::byte> bytes) = 0;
   virtual void write(uint64_t offset, std::span<const std::byte> bytes) = 0;
 
+  // Begins to read these bytes in one go, unless they are in memory. It is only a hint, and never fails.
+  virtual void prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
+
   virtual uint64_t size() = 0;
 
   // Gives the space back. The range then reads as zeros.

@@ -111,7 +111,29 @@ void try_to_remove(Disk& disk, const std::string& name) {
 
 Pack::Pack(std::string name, PackTable from)
     : name(std::move(name)), table(std::move(from)), offsets{table.voxels_offset()}, flags(table.items.size()) {
-  for (const PackItem& item : table.items) offsets.push_back(offsets.back() + table.bytes(item));
+  if (!is_by_level()) {
+    for (const PackItem& item : table.items) offsets.push_back(offsets.back() + table.bytes(item));
+    return;
+  }
+  offsets.reserve(kLevels * table.items.size() + 1);
+  for (Level level = 0; level < kLevels; ++level) {
+    for (size_t slot = 0; slot < table.items.size(); ++slot)
+      offsets.push_back(offsets.back() + bytes(slot, level, level));
+  }
+}
+
+uint64_t Pack::offset_of(size_t slot, Level level) const {
+  if (is_by_level()) return offsets[level * table.items.size() + slot];
+  return offsets[slot + 1] - table.bytes(table.items[slot], level);
+}
+
+void Pack::prefetch_around(File& file, size_t slot, Level level) const {
+  constexpr uint64_t kSmallBytes = 8 << 10, kStretchBytes = 128 << 10;
+  if (!is_by_level() || level == 0 || bytes(slot, level, level) > kSmallBytes) return;
+  const uint64_t first = offset_of(0, level);
+  const uint64_t start = first + (offset_of(slot, level) - first) / kStretchBytes * kStretchBytes;
+  const uint64_t end = std::min(start + kStretchBytes + kSmallBytes, offset_of(table.items.size(), level));
+  if (end > start) file.prefetch(start, end - start);
 }
 
 std::vector<bool> Pack::listed_in(File& file) const {
@@ -225,7 +247,9 @@ std::shared_ptr<Pack> Folder::write(PackTable table, std::span<const LevelBytes>
   std::vector<std::byte> start = encode(pack->table);
   start.resize(pack->table.voxels_offset());
   std::vector<std::span<const std::byte>> pieces{start};
-  for (const LevelBytes& levels : voxels) pieces.insert(pieces.end(), levels.begin(), levels.end());
+  for (size_t n = 0; n < kLevels * voxels.size(); ++n)
+    pieces.push_back(pack->is_by_level() ? voxels[n % voxels.size()][n / voxels.size()]
+                                         : voxels[n / kLevels][n % kLevels]);
   try {
     write_file(*disk_, pack->name, pieces, pace);
   } catch (const std::system_error&) {
@@ -292,7 +316,10 @@ void Folder::punch_out_dropped(const Pack& pack) {
   const auto begin = pack.flags.begin(), end = pack.flags.end();
   for (auto first = begin; (first = std::find(first, end, Pack::kDropped)) != end;) {
     const auto last = std::find_if(first, end, [](uint8_t flag) { return flag != Pack::kDropped; });
-    file->punch_hole(pack.offsets[first - begin], pack.offsets[last - begin] - pack.offsets[first - begin]);
+    for (size_t row = 0; row + 1 < pack.offsets.size(); row += pack.flags.size()) {
+      const uint64_t from = pack.offsets[row + (first - begin)], to = pack.offsets[row + (last - begin)];
+      if (to > from) file->punch_hole(from, to - from);
+    }
     first = last;
   }
 }

@@ -21,16 +21,25 @@ struct Pack {
 
   Pack(std::string name, PackTable table);
 
-  uint64_t offset_of(size_t slot, Level level) const {
-    return offsets[slot + 1] - table.bytes(table.items[slot], level);
+  // A pack of leaves has one level of all its items after another, since an overview needs a coarse level of each.
+  // Any other has one item after another.
+  bool is_by_level() const { return table.tree != 0; }
+  // Where an item's level begins. In a pack by level, the slot past the last gives where that level of all ends.
+  uint64_t offset_of(size_t slot, Level level) const;
+  uint64_t bytes(size_t slot, Level finest, Level coarsest) const {
+    return table.bytes(table.items[slot], finest) - table.bytes(table.items[slot], coarsest + 1);
   }
+  uint64_t file_bytes() const { return offsets.back(); }
+
+  // Before a read of this level. If it is small, its neighbours' come with it, since they cost less than a seek each.
+  void prefetch_around(File& file, size_t slot, Level level) const;
 
   // By slot: whether the file's table and flag would bring the item back at a start.
   std::vector<bool> listed_in(File& file) const;
 
   const std::string name;
   const PackTable table;
-  std::vector<uint64_t> offsets;  // Of each item's voxels, and of the file's end.
+  std::vector<uint64_t> offsets;  // Of each item, or each of their levels, in the file's order, and of its end.
   std::vector<uint8_t> flags;     // Only Folder changes them.
 };
 

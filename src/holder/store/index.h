@@ -66,8 +66,8 @@ class StoreIndex {
 
     const PackItem& item() const { return pack->table.items[slot]; }
     IndexBox box(Level level) const { return pack->table.box(slot, level); }
-    uint64_t bytes(Level level) const { return pack->offset_of(slot, level + 1) - pack->offset_of(slot, level); }
-    uint64_t bytes() const { return pack->offsets[slot + 1] - pack->offsets[slot]; }
+    uint64_t bytes(Level level) const { return pack->bytes(slot, level, level); }
+    uint64_t bytes() const { return pack->table.bytes(item()); }
   };
 
   std::optional<Place> find(const ItemKey& key) const;

@@ -144,7 +144,7 @@ class Store {
   bool read_pieces(const Place& place, File& file, Level level, std::span<const TilePiece> pieces, TileSet& tiles);
   bool read_all_tiles(const Place& place, File& file, Level level, TileSet& tiles);
   bool is_whole(const Place& place, File& file);
-  bool has_whole_levels(const Place& place, File& file);
+  bool has_whole_levels(const Place& place, File& file, Level finest = 0, Level coarsest = kCoarsest);
   void check_twins(const std::shared_ptr<Pack>& pack);
   void discard(const ItemKey& key, const Place& place);
   void evict_for(uint64_t bytes, Level finer_than);

@@ -17,7 +17,7 @@ constexpr size_t kFewFiles = 8, kManyFiles = 64;
 bool reaches_its_end(const Folder& folder, const Pack& pack) {
   const std::unique_ptr<File> file = folder.open(pack, OpenMode::read_direct);
   std::array<std::byte, 1> last{};
-  return file && file->read(pack.offsets.back() - last.size(), last);
+  return file && file->read(pack.file_bytes() - last.size(), last);
 }
 
 }  // namespace
@@ -57,10 +57,15 @@ std::set<BlockKey> Store::find_whole(std::span<const BlockKey> keys, const Pace&
     try {
       const std::unique_ptr<File> file = folder_.open(*pack, OpenMode::read_direct);
       if (!file) continue;
-      const std::vector<bool> listed = pack->listed_in(*file);
-      for (const auto& [slot, key] : slots) {
-        if (listed[slot] && has_whole_levels({pack, slot}, *file)) whole.insert(key);
-        pace();
+      std::vector<bool> is_sound = pack->listed_in(*file);
+      // In the file's order.
+      for (Level finest = 0, coarsest = 0; coarsest < kCoarsest; ++finest) {
+        coarsest = pack->is_by_level() ? finest : kCoarsest;
+        for (const auto& [slot, key] : slots) {
+          is_sound[slot] = is_sound[slot] && has_whole_levels({pack, slot}, *file, finest, coarsest);
+          if (is_sound[slot] && coarsest == kCoarsest) whole.insert(key);
+          pace();
+        }
       }
     } catch (const std::system_error& error) {
       spdlog::debug("reading {} back: {}", pack->name, error.what());

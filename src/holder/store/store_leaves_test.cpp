@@ -54,6 +54,23 @@ TEST_F(StoreTest, ReadsLeavesInTheirOwnTiersAfterARestartAndWithoutTheTree) {
   }
 }
 
+TEST_F(StoreTest, KeepsALevelOfAllLeavesTogetherAndDropsSomeWithoutHarmToTheRest) {
+  const std::vector<BlockKey> keys = put_leaves(*store, kTree, {0, 1, 2, 3, 4, 5});
+  std::string coarsest;
+  for (const BlockKey& key : keys) ASSERT_TRUE(store->append_coded(key, kCoarsest, kCoarsest, coarsest));
+  const FaultyDisk::Bytes& file =
+      std::ranges::find_if(disk->names, [](auto& one) { return is_pack_name(one.first); })->second->seen;
+  EXPECT_TRUE(std::ranges::equal(std::span(file).last(coarsest.size()), std::as_bytes(std::span(coarsest))));
+
+  const auto zeros = std::ranges::count(file, std::byte{0});
+  drop(*store, {keys[0], keys[2], keys[3], keys[5]});
+  EXPECT_GT(std::ranges::count(file, std::byte{0}), zeros);
+  restart();
+  EXPECT_THAT(store->find_whole(keys, [] {}), ElementsAre(keys[1], keys[4]));
+  EXPECT_EQ(store->usage().block_bytes,
+            store->bytes_of(keys[1], 0, kCoarsest) + store->bytes_of(keys[4], 0, kCoarsest));
+}
+
 TEST_F(StoreTest, DoesNotVouchForALeafOfAnotherTree) {
   const BlockKey key = put_leaves(*store, kTree, {0}).front();
   EXPECT_TRUE(store->confirm(key, kTree, Clock::now()));

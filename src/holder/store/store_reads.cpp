@@ -95,6 +95,7 @@ void Store::read_copy(const ItemKey& key, Level level, const std::function<bool(
 
 bool Store::read_bytes(const Place& place, File& file, Level level, uint64_t start, std::span<std::byte> bytes) {
   bytes_read_ += bytes.size();
+  place.pack->prefetch_around(file, place.slot, level);
   return start + bytes.size() <= place.bytes(level) &&
          file.read(place.pack->offset_of(place.slot, level) + start, bytes);
 }
@@ -257,16 +258,16 @@ std::optional<PackItem> Store::append_coded(const ItemKey& key, Level finest, Le
 
 uint64_t Store::bytes_of(const ItemKey& key, Level finest, Level coarsest) const {
   const auto place = index_.find(key);
-  return place ? place->pack->offset_of(place->slot, coarsest + 1) - place->pack->offset_of(place->slot, finest) : 0;
+  return place ? place->pack->bytes(place->slot, finest, coarsest) : 0;
 }
 
 bool Store::is_whole(const Place& place, File& file) {
   return place.pack->listed_in(file)[place.slot] && has_whole_levels(place, file);
 }
 
-bool Store::has_whole_levels(const Place& place, File& file) {
+bool Store::has_whole_levels(const Place& place, File& file, Level finest, Level coarsest) {
   bool whole = true;
-  for (Level level = place.item().finest; whole && level < kLevels; ++level) {
+  for (Level level = std::max<Level>(finest, place.item().finest); whole && level <= coarsest; ++level) {
     std::string bytes;
     std::vector<float> values(place.pack->table.is_current() ? 0 : place.box(level).count());
     whole = values.empty() ? read_coded(place, file, level, bytes) : read_floats(place, file, level, values);
