@@ -69,9 +69,9 @@ struct Loader {
     }
     Sample sample{.ranges = std::vector<ValueRange>(geometry.block_count())};
     const auto brick_of = [&](const IndexBox& blocks) {
-      Voxels voxels = read_level(blocks, level, sample.ranges);
+      const Voxels voxels = read_level(blocks, level, sample.ranges);
       const double start = thread_ms();
-      auto brick = make_brick(geometry, std::move(voxels));
+      auto brick = make_brick(geometry, voxels);
       sample.brick_ms += thread_ms() - start;
       return brick;
     };
@@ -82,8 +82,11 @@ struct Loader {
         scene.bricks.push_back(brick_of(IndexBox::of(scene.blocks.at(scene.bricks.size()))));
       }
       for (size_t block = 0; has_colours && block < scene.bricks.size(); ++block)
-        scene.colours.push_back(level > 0 && block > 0 ? scene.colours[0]
-                                                       : make_brick(geometry, scene.bricks[block]->voxels));
+        scene.colours.push_back(
+            level > 0 && block > 0
+                ? scene.colours[0]
+                : make_brick(geometry, read_level(level > 0 ? scene.blocks : IndexBox::of(scene.blocks.at(block)),
+                                                  level, sample.ranges)));
       sample.scenes.push_back(std::move(scene));
     }
     sample.share = 1.0 * sample.scenes.size() / cubes.size();

@@ -5,15 +5,14 @@
 
 #include <fstream>
 
-#include "common/base/huge_pages.h"
 #include "common/base/machine.h"
 #include "common/base/parallel.h"
 #include "common/protocol/frame_json.h"
 #include "common/tiles/coded_level.h"
 #include "common/tiles/tile_chooser.h"
 #include "common/volume/effort.h"
-#include "holder/drawing/tile_source.h"
 #include "image/render/caster.h"
+#include "image/render/tile_source.h"
 #include "image/score/fewer_rays.h"
 #include "tools/source/npy.h"
 
@@ -43,7 +42,7 @@ double cpu_ms() { return 1000 * to_seconds(cpu_time(CLOCK_THREAD_CPUTIME_ID)); }
 
 // Each block is a scene of its own, as large ones are.
 std::string costs_of(const CodedVolume& volume, View view, const Ranking& ranking, Level level, RayGrid grid,
-                     std::vector<float>& memory) {
+                     int bits) {
   const Geometry& geometry = volume.geometry;
   const FewerRaysModel model(geometry);
   view.fewer_rays = fewer_rays_of(view.pixels(), grid);
@@ -57,11 +56,9 @@ std::string costs_of(const CodedVolume& volume, View view, const Ranking& rankin
     const IndexBox place = IndexBox::of(geometry.block_at(block.id));
     const TileSet& tiles = volume.tiles[block.id][level];
     const double began = cpu_ms();
-    const TileSelection chosen = chooser.choose(tiles.index(), level, place);
-    const IndexBox box = tiles.index().crop_to(chosen);
-    if (box.count() == 0) continue;
     const auto brick =
-        std::make_shared<Brick>(geometry, Voxels{level, box, std::move(memory)}, tile_source(tiles, chosen, box));
+        decode_brick(geometry, level, tiles, chooser.choose(tiles.index(), level, place, {}, bits), bits);
+    if (!brick) continue;
     const double decoded = cpu_ms();
     const Caster caster(geometry, view, optics, {place, {brick}});
     const int stripes = stripe_count(view.rays().height);
@@ -69,7 +66,6 @@ std::string costs_of(const CodedVolume& volume, View view, const Ranking& rankin
     const double drawn = cpu_ms();
     for (int index = 0; index < stripes; ++index) caster.draw(index, false, stripe);
     decoding_ms += decoded - began, drawing_ms += drawn - decoded, redrawing_ms += cpu_ms() - drawn;
-    memory = std::move(brick->voxels.values);
   }
   const double in_doubles = kEffortPerExactStep * work.exact_steps + kEffortPerExactMean * work.exact_means;
   return fmt::format("{:.1f} | {:.1f} | {:.1f} | {:.1f} | {:.1f} | {:.1f}", decoding_ms, drawing_ms, redrawing_ms,
@@ -82,7 +78,7 @@ std::string costs_of(const CodedVolume& volume, View view, const Ranking& rankin
 int main(int argc, char** argv) {
   using namespace dlvr;
   std::filesystem::path volume_file, requests_file;
-  int block = 256;
+  int block = 256, bits = kEveryBit;
   std::vector<int> levels{0, 1, 2, 3}, grids{2, 6};
   bool avx2 = false;
   CLI::App app("Gives each request's milliseconds of one core, and its millions of effort");
@@ -91,14 +87,12 @@ int main(int argc, char** argv) {
   app.add_option("--block", block, "A block's edge")->check(CLI::IsMember({128, 256}));
   app.add_option("--levels", levels)->check(CLI::Range(0, kLevels - 1));
   app.add_option("--grids", grids, "How often the rays are halved")->check(CLI::Range(0, kRayGrids - 1));
+  app.add_option("--bits", bits)->check(CLI::Range(kFewestBits, kEveryBit));
   app.add_flag("--avx2", avx2, "Leaves AVX-512 unused");
   CLI11_PARSE(app, argc, argv);
   if (avx2) hwy::DisableTargets(HWY_AVX2 - 1);
   const CodedVolume volume(*open_npy(volume_file), block);
   const Ranker ranker(volume.geometry, volume.summaries);
-  std::vector<float> memory;
-  reserve_huge(memory, size_t{260} * 260 * 260);
-  memory.resize(memory.capacity());
   fmt::print("| request | level | grid | decoding | drawing | without set-up | effort | in doubles | forecast |\n");
   std::ifstream requests(requests_file);
   int number = 0;
@@ -107,8 +101,7 @@ int main(int argc, char** argv) {
     const Ranking ranking = ranker.rank(view);
     for (const int level : levels) {
       for (const int grid : grids)
-        fmt::print("| {} | {} | {} | {} |\n", number, level, grid,
-                   costs_of(volume, view, ranking, level, grid, memory));
+        fmt::print("| {} | {} | {} | {} |\n", number, level, grid, costs_of(volume, view, ranking, level, grid, bits));
     }
   }
 }

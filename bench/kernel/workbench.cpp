@@ -106,7 +106,7 @@ Scene whole_scene(const Geometry& geometry, const Voxels& volume) {
     Voxels voxels{0, geometry.voxels_of(IndexBox::of(geometry.block_at(id)), 0, kBorder), {}};
     voxels.values.resize(voxels.box.count());
     copy_overlap(volume.box, volume.values, voxels.box, voxels.values);
-    scene.bricks[id] = make_brick(geometry, std::move(voxels));
+    scene.bricks[id] = make_brick(geometry, voxels);
   });
   return scene;
 }

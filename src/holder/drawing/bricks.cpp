@@ -2,16 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/base/huge_pages.h"
+#include "common/base/page_pool.h"
 #include "common/volume/block_tree.h"
-#include "holder/drawing/tile_source.h"
+#include "image/render/tile_source.h"
 
 namespace dlvr {
 namespace {
 
-// Two of the largest bricks, and a few others. They hold no voxels that are used again, so the cache's limit is not
-// theirs.
-constexpr size_t kMostSpareBytes = 160 << 20;
 constexpr size_t kChoosersKept = 128;
 // A task can wait for this much fresh memory. A holder that is never idle would otherwise decode its regions for ever.
 constexpr size_t kQuicklyTouchedBytes = 2 << 20;
@@ -24,23 +21,6 @@ struct Decoded {
   TileSelection depths;
   std::shared_ptr<const Brick> brick;
   bool is_whole = false;
-};
-
-// A large brick that is drawn once. Its memory then goes back to the spares.
-struct Passing {
-  Passing(std::shared_ptr<SpareBuffers> to, const Geometry& geometry, Voxels target, const BrickSource& source)
-      : spares(std::move(to)), brick(geometry, std::move(target), source) {
-    spares->bytes_out += memory_bytes(brick);
-  }
-  Passing(const Passing&) = delete;
-  Passing& operator=(const Passing&) = delete;
-  ~Passing() {
-    spares->bytes_out -= memory_bytes(brick);
-    spares->give(std::move(brick.voxels.values));
-  }
-
-  std::shared_ptr<SpareBuffers> spares;
-  Brick brick;
 };
 
 ItemKey item_of(const BrickKey& key) {
@@ -65,8 +45,11 @@ Geometry geometry_of(const Job& job, const Fetch& fetch) {
   return BlockTree(job.subject->geometry).geometry(fetch.stored.tier);
 }
 
-// A brick grows by a voxel at each face of the volume.
-size_t room_for(const IndexBox& box) { return size_t{1} * (box.size(0) + 2) * (box.size(1) + 2) * (box.size(2) + 2); }
+// With its cells, and a voxel more at each face of the volume.
+size_t room_for(const IndexBox& box, int bits) {
+  const size_t voxels = size_t{1} * (box.size(0) + 2) * (box.size(1) + 2) * (box.size(2) + 2);
+  return voxel_bytes(bits) * voxels + voxels / 4;
+}
 
 }  // namespace
 
@@ -76,14 +59,10 @@ struct BrickReader::Held {
   std::shared_ptr<const TileSet> tiles;
   TileSelection wanted;
   std::once_flag decoding;
-  std::vector<float> memory;  // For a brick that is to be kept, as far as it has been touched.
 };
 
 BrickReader::BrickReader(Store& store, BrickCache& brick_cache, bool is_short_of_memory)
-    : store_(store),
-      cache_(brick_cache),
-      is_short_of_memory_(is_short_of_memory),
-      spares_(std::make_shared<SpareBuffers>(is_short_of_memory_ ? 0 : kMostSpareBytes)) {
+    : store_(store), cache_(brick_cache), is_short_of_memory_(is_short_of_memory) {
   store.listen([&brick_cache](const StoreChange& change) {
     for (const BlockKey& block : change.blocks_removed) brick_cache.forget(brick_of(block, 0));
     for (const RegionKey& region : change.regions_removed) brick_cache.forget(brick_of(region, 0));
@@ -208,16 +187,16 @@ TileSet BrickReader::tiles_for(const BrickKey& key, const std::function<TileSele
   return tiles;
 }
 
-// Fresh memory can cost thirty times as much as decoding into it. So large bricks get theirs only while no task waits,
-// a little at each step, and the spares that tasks decode into get theirs first.
+// Fresh memory can cost thirty times as much as decoding into it. So a large brick is kept only once the pool has pages
+// for it and for the next tasks' bricks. It gets them while no task waits, a little at each step.
 void BrickReader::keep_decoded(const Job& job, const Fetch& fetch, Held& held) {
-  const Geometry geometry = geometry_of(job, fetch);
+  constexpr size_t kBricksOfTasks = 2;
   const TileSet& tiles = *held.tiles;
-  const IndexBox box = tiles.index().grid().voxels();
-  const size_t largest = room_for(stored_voxels(job, fetch, fetch.key.region));
-  if (spares_->stock_up(largest) || !touch_more(held.memory, room_for(box))) return;
-  held.brick = std::make_shared<Brick>(geometry, Voxels{fetch.key.level, box, std::move(held.memory)},
-                                       tile_source(tiles, held.wanted, box, fetch.key.bits));
+  const int bits = fetch.key.bits;
+  const size_t largest = room_for(stored_voxels(job, fetch, fetch.key.region), bits);
+  if (PagePool::shared().stock_up(kBricksOfTasks * largest + room_for(tiles.index().grid().voxels(), bits))) return;
+  held.brick = decode_brick(geometry_of(job, fetch), fetch.key.level, tiles, held.wanted, bits);
+  held.brick->fine_cells();
   offer_decoded(fetch, tiles, held.wanted, held.brick);
 }
 
@@ -229,23 +208,9 @@ void BrickReader::offer_decoded(const Fetch& fetch, const TileSet& tiles, const 
                {decoded, memory_bytes(*brick) + tiles.index().memory_bytes(), fetch.is_large()});
 }
 
-std::shared_ptr<const Brick> BrickReader::decode_once(const Geometry& geometry, Level level, const TileSet& tiles,
-                                                      const TileSelection& wanted, int bits) {
-  Voxels voxels{level, tiles.index().crop_to(wanted), {}};
-  if (voxels.box.count() == 0) return nullptr;
-  const BrickSource source = tile_source(tiles, wanted, voxels.box, bits);
-  if (sizeof(float) * voxels.box.count() < kLargeBrickBytes)
-    return std::make_shared<Brick>(geometry, std::move(voxels), source);
-  voxels.values = spares_->take(room_for(voxels.box));
-  const auto passing = std::make_shared<Passing>(spares_, geometry, std::move(voxels), source);
-  return {passing, &passing->brick};
-}
-
-// Once the spares are all out, a large brick takes fresh memory in any case. Keeping it then costs nothing more.
 bool BrickReader::keeps_at_once(const Fetch& fetch, size_t bytes) const {
-  if (!fetch.is_large() || (fetch.key.region && fetch.brick_bytes < kQuicklyTouchedBytes))
-    return cache_.wants_decoded(fetch.key, bytes);
-  return spares_->bytes_out + bytes > kMostSpareBytes && cache_.used_bytes() + bytes < cache_.limit_bytes() / 2;
+  const bool is_quick = !fetch.is_large() || (fetch.key.region && fetch.brick_bytes < kQuicklyTouchedBytes);
+  return is_quick && cache_.wants_decoded(fetch.key, bytes);
 }
 
 // One that is to be kept gets all the tiles that are at hand, so that it serves other views too.
@@ -257,11 +222,9 @@ std::shared_ptr<const Brick> BrickReader::decode(const Job& job, const Fetch& fe
   const int bits = fetch.key.bits;
   TileSelection depths = tiles.depths();
   std::ranges::replace_if(depths, [least = sections_for(bits)](int depth) { return depth < least; }, 0);
-  const IndexBox box = tiles.index().crop_to(depths);
-  if (!keeps_at_once(fetch, sizeof(float) * room_for(box)))
-    return decode_once(geometry, fetch.key.level, tiles, held.wanted, bits);
-  auto brick =
-      std::make_shared<const Brick>(geometry, Voxels{fetch.key.level, box, {}}, tile_source(tiles, depths, box, bits));
+  if (!keeps_at_once(fetch, room_for(tiles.index().crop_to(depths), bits)))
+    return decode_brick(geometry, fetch.key.level, tiles, held.wanted, bits);
+  auto brick = decode_brick(geometry, fetch.key.level, tiles, depths, bits);
   offer_decoded(fetch, tiles, depths, brick);
   return brick;
 }

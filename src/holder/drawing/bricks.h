@@ -4,7 +4,6 @@
 
 #include "common/base/fault.h"
 #include "common/tiles/tile_chooser.h"
-#include "holder/drawing/spare_buffers.h"
 #include "holder/queue/fetcher.h"
 #include "holder/store/store.h"
 #include "image/render/caster.h"
@@ -31,10 +30,6 @@ class BrickReader {
   // Once all the job's fetches are loaded. It uses them up, and may throw a Fault.
   std::vector<Scene> scenes_for(Job& job);
 
-  // Some tiles as a brick that is not kept. Null if there are none.
-  std::shared_ptr<const Brick> decode_once(const Geometry& geometry, Level level, const TileSet& tiles,
-                                           const TileSelection& wanted, int bits);
-
   // For lending: at least the tiles that `choose` picks, through the cache. It may wait for the disk, or throw a Fault.
   TileSet tiles_for(const BrickKey& key, const std::function<TileSelection(const TileIndex&)>& choose);
 
@@ -58,9 +53,8 @@ class BrickReader {
 
   Store& store_;
   BrickCache& cache_;
-  // It then keeps no spares and decodes a task's bricks in turn, so that each one's tiles go before the next grows.
+  // It then decodes a task's bricks in turn, so that each one's tiles go before the next grows.
   const bool is_short_of_memory_;
-  const std::shared_ptr<SpareBuffers> spares_;  // Bricks may outlive the reader.
   std::mutex mutex_;
   std::deque<std::pair<ChooserKey, std::shared_ptr<const TileChooser>>> recent_choosers_;
 };

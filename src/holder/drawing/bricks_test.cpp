@@ -124,14 +124,14 @@ TEST_F(BrickReaderTest, AHotLargeBrickIsDecodedWholeOnlyByAPrefetchAndThenServes
   EXPECT_EQ(fetcher.next_prefetch(), nullptr);
 }
 
-TEST_F(BrickReaderTest, ALargeBrickIsKeptAtOnceWhenNoSpareMemoryIsLeftForIt) {
-  std::vector<std::shared_ptr<const Brick>> drawing;
-  size_t bytes = 0;
-  while (cache.used_bytes(BrickForm::decoded) == 0 && bytes < cache.limit_bytes() / 2)
-    bytes += memory_bytes(*drawing.emplace_back(use(above(0))));
-  EXPECT_NEAR(bytes, 160 << 20, 5 << 20);
-  EXPECT_EQ(use(above(0)), drawing.back());
-  EXPECT_NEAR(use(above(0, 1000))->voxels.at({5, 6, 7}), value_at({5, 6, 7}), 1e-3);
+TEST_F(BrickReaderTest, LargeBricksThatAreDrawnOnceTakeNoFreshPages) {
+  use(above(0));
+  const size_t fresh_bytes = PagePool::shared().fresh_bytes();
+  for (const int wanted : {4, kEveryBit, 6, 10}) {
+    bits = wanted;
+    EXPECT_GT(use(above(0))->voxels.bytes(), PagePool::kLeastBytes);
+  }
+  EXPECT_EQ(PagePool::shared().fresh_bytes(), fresh_bytes);
 }
 
 TEST_F(BrickReaderTest, AnotherThreadMayDecodeAtTheSameTime) {

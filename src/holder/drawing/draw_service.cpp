@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "common/base/machine.h"
+#include "common/base/page_pool.h"
 #include "common/base/secret.h"
 #include "common/base/timing.h"
 #include "common/protocol/convert.h"
@@ -45,6 +46,13 @@ void log_tasks(const std::string& gateway, const Order& order, const HolderLoad&
   }
 }
 
+// Pages are spare only after bricks have had them, so they come out of what an owner allows for drawing.
+size_t most_spare_bytes(const NodeConfig& config) {
+  constexpr int64_t kUnlimitedMb = 600;
+  if (is_short_of_memory(config)) return 0;
+  return (config.holder.drawing_mb > 0 ? config.holder.drawing_mb / 2 : kUnlimitedMb) << 20;
+}
+
 }  // namespace
 
 DrawService::DrawService(Node& node, Store& store)
@@ -65,6 +73,7 @@ DrawService::DrawService(Node& node, Store& store)
     const size_t free_tile_bytes = brick_cache_.limit_bytes() / (is_short_of_memory(node.config()) ? 2 : 1);
     draw_threads_.with_queue([=](DrawQueue& queue) { queue.limit_drawing_bytes(most_mb << 20, free_tile_bytes); });
   }
+  PagePool::shared().set_limit(most_spare_bytes(node.config()));
   add_routes(node.router());
   add_metrics(node.metrics());
   node.endpoint().on_accept([this](const ConnectionPtr& connection) {

@@ -84,7 +84,7 @@ class DrawService {
   BorrowedTiles borrowed_{brick_cache_};
   LendingService lending_{node_, borrowed_, own_tiles(store_, std::bind_front(&BrickReader::tiles_for, &bricks_)),
                           [this] { throttle_.pace(std::chrono::milliseconds(50)); }};
-  Borrower borrower_{node_.endpoint(), borrowed_, lending_, std::bind_front(&BrickReader::decode_once, &bricks_),
+  Borrower borrower_{node_.endpoint(), borrowed_, lending_,
                      static_cast<size_t>(node_.config().holder.drawing_mb) << 20};
 };
 

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "common/base/page_pool.h"
 #include "common/base/priority.h"
 #include "common/base/timing.h"
 
@@ -38,6 +39,9 @@ constexpr Duration kWatchInterval = 40ms;
 
 // Readers hold the store's locks, and read only for work that was accepted. So they yield less.
 constexpr int kReadersNiceness = 10;
+
+// Enough for the first tasks after a rest: two of the largest bricks, and a few others.
+constexpr size_t kSpareBytesAtRest = 160 << 20;
 
 // More would only make a disk seek.
 constexpr int kMostReaders = 4;
@@ -320,6 +324,7 @@ void DrawThreads::measure(Lock& lock) {
   if (Clock::now() > other_work_seen_ + kProbeInterval && starvation_.wait_s() == 0) {
     lock.unlock();
     malloc_trim(0);  // All is quiet, so the memory that uploads and frames have freed goes back.
+    PagePool::shared().trim_to(kSpareBytesAtRest);
     if (!measured_) task_renderer_.probe();  // The first one builds the scene.
     lock.lock();
   }

@@ -43,7 +43,7 @@ struct ProbeScene {
         for (const float x : wave) voxels.values.push_back(x + y + z);
       }
     }
-    return {geometry.grid(), {make_brick(geometry, std::move(voxels))}};
+    return {geometry.grid(), {make_brick(geometry, voxels)}};
   }
 
   Job job{.subject = std::make_shared<const Subject>(make_subject())};

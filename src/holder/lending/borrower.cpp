@@ -4,6 +4,7 @@
 
 #include "common/base/fault.h"
 #include "common/protocol/receipts.h"
+#include "image/render/tile_source.h"
 
 namespace dlvr {
 namespace {
@@ -165,7 +166,7 @@ Async<LoanResult> Borrower::borrow(std::shared_ptr<const Job> job) {
     std::vector<std::shared_ptr<const Brick>> bricks;
     for (const Need& need : needs)
       bricks.push_back(
-          decode_(tree.geometry(need.block.tier), need.key.level, need.held->tiles, need.wanted, need.key.bits));
+          decode_brick(tree.geometry(need.block.tier), need.key.level, need.held->tiles, need.wanted, need.key.bits));
     return bricks;
   };
   co_return result;

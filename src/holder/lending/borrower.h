@@ -10,15 +10,8 @@ namespace dlvr {
 // Fetches from other holders the tiles that a task needs.
 class Borrower {
  public:
-  using Decode = std::function<std::shared_ptr<const Brick>(const Geometry&, Level, const TileSet&,
-                                                            const TileSelection&, int bits)>;
-
-  Borrower(Endpoint& endpoint, BorrowedTiles& borrowed, LendingService& lending, Decode decode, size_t drawing_bytes)
-      : endpoint_(endpoint),
-        borrowed_(borrowed),
-        lending_(lending),
-        decode_(std::move(decode)),
-        drawing_bytes_(drawing_bytes) {}
+  Borrower(Endpoint& endpoint, BorrowedTiles& borrowed, LendingService& lending, size_t drawing_bytes)
+      : endpoint_(endpoint), borrowed_(borrowed), lending_(lending), drawing_bytes_(drawing_bytes) {}
 
   // Those under the job's stripes, from one lender after another. Gives no bricks if they did not come in its time.
   // The answer is then `unreadable` if it lacks colours from a lender that it cannot reach, since time would not help.
@@ -39,7 +32,6 @@ class Borrower {
   Endpoint& endpoint_;
   BorrowedTiles& borrowed_;
   LendingService& lending_;
-  const Decode decode_;
   const size_t drawing_bytes_;  // For the decoded bricks of all tasks that borrow. 0: no limit.
   const std::shared_ptr<std::atomic<size_t>> held_bytes_ = std::make_shared<std::atomic<size_t>>();
   std::map<std::string, int> calls_;  // Those under way, by lender.

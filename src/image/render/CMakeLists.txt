@@ -1,4 +1,4 @@
-dlvr_folder(render USES volume rounding LINKS hwy::hwy TEST_USES verify source tiles)
+dlvr_folder(render USES volume rounding tiles LINKS hwy::hwy TEST_USES verify source)
 # The kernel keeps whole packets in fixed arrays, which rules out the targets whose vectors have no fixed size.
 target_compile_definitions(dlvr_render PUBLIC
   "HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SVE|HWY_SVE2|HWY_SVE_256|HWY_SVE2_128|HWY_RVV)")

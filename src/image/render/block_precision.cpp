@@ -16,13 +16,13 @@ IndexBox with_border(IndexBox box) {
   return box;
 }
 
-ValueRange range_of(const Brick& brick, const IndexBox& cells) {
+ValueRange range_of(const Cells& all, const IndexBox& cells) {
   ValueRange range = kNoValues;
   for (int z = cells.low[2]; z < cells.high[2]; ++z) {
     for (int y = cells.low[1]; y < cells.high[1]; ++y) {
-      const int64_t first = brick.cells.offset({cells.low[0], y, z});
+      const int64_t first = all.box.offset({cells.low[0], y, z});
       for (int64_t n = first; n < first + cells.size(0); ++n) {
-        range = {std::min(range.low, brick.cell_lows[n]), std::max(range.high, brick.cell_highs[n])};
+        range = {std::min(range.low, all.lows[n]), std::max(range.high, all.highs[n])};
       }
     }
   }
@@ -31,14 +31,14 @@ ValueRange range_of(const Brick& brick, const IndexBox& cells) {
 
 IndexBox voxels_of(const Brick& brick, IndexBox cells) {
   for (int axis = 0; axis < 3; ++axis) {
-    cells.low[axis] = brick.voxels.box.low[axis] + (cells.low[axis] << brick.cell_shift);
-    cells.high[axis] = brick.voxels.box.low[axis] + (cells.high[axis] << brick.cell_shift) + 1;
+    cells.low[axis] = brick.voxels.box.low[axis] + (cells.low[axis] << brick.fine_cells().shift);
+    cells.high[axis] = brick.voxels.box.low[axis] + (cells.high[axis] << brick.fine_cells().shift) + 1;
   }
   return cells;
 }
 
 // Of all that a step can reach, if one of its samples mixes a voxel of the brick with the next along an axis.
-ValueRange range_around(const Voxels& voxels, const Index3& at, int axis) {
+ValueRange range_around(const BrickVoxels& voxels, const Index3& at, int axis) {
   constexpr int kReach = 2;
   IndexBox near;
   for (int n = 0; n < 3; ++n) {
@@ -48,8 +48,10 @@ ValueRange range_around(const Voxels& voxels, const Index3& at, int axis) {
   ValueRange range = kNoValues;
   for (int z = near.low[2]; z < near.high[2]; ++z) {
     for (int y = near.low[1]; y < near.high[1]; ++y) {
-      for (const float value : std::span(voxels.values).subspan(voxels.box.offset({near.low[0], y, z}), near.size(0)))
+      for (int x = near.low[0]; x < near.high[0]; ++x) {
+        const float value = voxels.at({x, y, z});
         range = {std::min(range.low, value), std::max(range.high, value)};  // Both pass over NaN.
+      }
     }
   }
   return range;
@@ -68,17 +70,18 @@ bool is_smooth(const Brick& brick, const IndexBox& cells, const Optics& optics, 
   };
   const IndexBox& box = brick.voxels.box;
   const int64_t strides[] = {1, box.size(0), int64_t{box.size(0)} * box.size(1)};
+  const VoxelPointer voxels = brick.voxels.values();
   Index3 first{}, last{};
   for (int axis = 0; axis < 3; ++axis) {
-    first[axis] = cells.low[axis] << brick.cell_shift;
-    last[axis] = std::min(cells.high[axis] << brick.cell_shift, box.size(axis) - 1);
+    first[axis] = cells.low[axis] << brick.fine_cells().shift;
+    last[axis] = std::min(cells.high[axis] << brick.fine_cells().shift, box.size(axis) - 1);
   }
   for (Index3 at = first; at[2] <= last[2]; ++at[2]) {
     for (at[1] = first[1]; at[1] <= last[1]; ++at[1]) {
       for (at[0] = first[0]; at[0] <= last[0]; ++at[0]) {
-        const float* voxel = &brick.voxels.values[at[0] + at[1] * strides[1] + at[2] * strides[2]];
+        const int64_t n = at[0] + at[1] * strides[1] + at[2] * strides[2];
         for (int axis = 0; axis < 3; ++axis) {
-          if (at[axis] < last[axis] && is_steep(at, axis, *voxel, voxel[strides[axis]])) return false;
+          if (at[axis] < last[axis] && is_steep(at, axis, voxels[n], voxels[n + strides[axis]])) return false;
         }
       }
     }
@@ -89,7 +92,7 @@ bool is_smooth(const Brick& brick, const IndexBox& cells, const Optics& optics, 
 // Values that lie far apart do no harm to each other, so a box that fails is tried in halves, and at last by voxels.
 bool allows_cells(const Brick& brick, const IndexBox& cells, const Optics& optics, const Rounding& rounding,
                   std::vector<IndexBox>* steep) {
-  const ValueRange range = range_of(brick, cells);
+  const ValueRange range = range_of(brick.fine_cells(), cells);
   const Sensitivity values = optics.sensitivities.over(range.low, range.high);
   const double most_change = rounding.most_change(values);
   if (values.opacity == 0 || values.change_between(range.low, range.high) <= most_change) return true;
@@ -115,8 +118,11 @@ Precision precision_for(const Brick& brick, const IndexBox& voxels, const Optics
   if (edges_show && rounding.crowds_planes) return Precision::doubles;
   // Values that floats cannot draw at all could spoil the other rays of a beam.
   if (rounding.most_change(whole) < 0) steep = nullptr;
-  const bool values_fit = whole.change_at(brick.steepness) <= rounding.most_change(whole) ||
-                          allows_cells(brick, brick.cells_around(voxels), optics, rounding, steep);
+  const auto are_gentle = [&](const Cells& cells) {
+    return whole.change_at(cells.steepness) <= rounding.most_change(whole);
+  };
+  const bool values_fit = are_gentle(brick.coarse_cells()) || are_gentle(brick.fine_cells()) ||
+                          allows_cells(brick, brick.fine_cells().around(voxels), optics, rounding, steep);
   if (!values_fit) return Precision::doubles;
   return edges_show ? Precision::checked : Precision::floats;
 }

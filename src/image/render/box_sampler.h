@@ -73,7 +73,7 @@ class BoxSampler {
   // A sample on a plane of centres uses the cell above, unless that is past a face.
   double value_at(const VoxelRay& ray, double time) const {
     const Vec3 position = position_of(ray, time);
-    const float* first = voxels_.values.data();
+    int64_t first = 0;
     Vec3 weight{};
     std::array<int64_t, 3> to_other{};
 #pragma GCC unroll 3
@@ -87,14 +87,14 @@ class BoxSampler {
       first += nearest * strides_[axis];
       to_other[axis] = (1 - 2 * is_below) * strides_[axis];
     }
-    return interpolate(first, to_other, weight);
+    return interpolate(values_, first, to_other, weight);
   }
 
   // Of any brick of the box's level, also beside the box. The brick's outermost voxels repeat.
   double value_in(const Brick& brick, const Vec3& position) const {
     const IndexBox& box = brick.voxels.box;
     const std::array<int64_t, 3> strides{1, box.size(0), int64_t{box.size(0)} * box.size(1)};
-    const float* first = brick.voxels.values.data();
+    int64_t first = 0;
     Vec3 weight = place_of(position);
     for (int axis = 0; axis < 3; ++axis) {
       const double place =
@@ -103,19 +103,21 @@ class BoxSampler {
       weight[axis] = place - cell > kOnPlane ? place - cell : 0;
       first += cell * strides[axis];
     }
-    return interpolate(first, strides, weight);
+    return interpolate(brick.voxels.values(), first, strides, weight);
   }
 
  private:
-  static double interpolate(const float* first, const std::array<int64_t, 3>& to_other, const Vec3& weight) {
+  static double interpolate(const VoxelPointer& values, int64_t first, const std::array<int64_t, 3>& to_other,
+                            const Vec3& weight) {
     const auto mix = [&](int axis, double low, double high) { return low + weight[axis] * (high - low); };
-    const auto row = [&](const float* at) { return mix(0, at[0], at[to_other[0]]); };
-    const auto plane = [&](const float* at) { return mix(1, row(at), row(at + to_other[1])); };
+    const auto row = [&](int64_t at) { return mix(0, values[at], values[at + to_other[0]]); };
+    const auto plane = [&](int64_t at) { return mix(1, row(at), row(at + to_other[1])); };
     return mix(2, plane(first), plane(first + to_other[2]));
   }
 
   const Stage& stage_;
-  const Voxels& voxels_;
+  const BrickVoxels& voxels_;
+  VoxelPointer values_ = voxels_.values();
   const BoxToDraw& box_;
   double step_, per_step_ = 1 / step_;
   std::array<int64_t, 3> strides_;

@@ -13,6 +13,9 @@ namespace {
 // Below this share of tinted blocks, walking through the clear ones costs more than dividing the box.
 constexpr double kLeastTintedShare = 0.4;
 
+// In voxels. Rays that lie further apart take too few samples to pay for measuring fine cells, and span too many.
+constexpr double kWidestPitchForFineCells = 2;
+
 // Those of the blocks' voxels, at the brick's level, that it has with a border around them. Sizes may be negative.
 IndexBox covered_voxels(const Geometry& geometry, const IndexBox& blocks, const Brick& brick) {
   IndexBox own = geometry.voxels_of(blocks, brick.voxels.level);
@@ -48,11 +51,18 @@ BoxFinder::BoxFinder(const Geometry& geometry, const View& view, const Stage& st
     const int voxel_size = 1 << brick->voxels.level;
     paints_.emplace(last,
                     Paint{*brick,
-                          {*brick, optics},
+                          {cells_for(*brick), optics},
                           optics.reachable(*brick, stage.step_length * voxel_size),
                           optics.sensitivities.over(brick->range.low, brick->range.high),
                           std::max(stage.longest_time(), span_of(geometry, brick->voxels.box, brick->voxels.level))});
   }
+}
+
+const Cells& BoxFinder::cells_for(const Brick& brick) const {
+  if (optics_.tints_all(brick.range)) return brick.coarse_cells();
+  const Box box = on_stage(brick, brick.voxels.box);
+  const double pitch = stage_.pitch_at(0.5 * (box.min + box.max)) / (1 << brick.voxels.level);
+  return pitch <= kWidestPitchForFineCells || has_surfaces_ ? brick.fine_cells() : brick.coarse_cells();
 }
 
 void BoxFinder::find(int stripe_index, std::vector<BoxToDraw>& boxes) const {
@@ -73,7 +83,7 @@ const BoxFinder::Paint* BoxFinder::paint_of(const Index3& block) const {
   const Paint& paint = found->second;
   if (known.is_known) return &paint;
   if (!verdict_on(paint, block).is_tinted) return nullptr;
-  const Voxels& voxels = paint.brick.voxels;
+  const BrickVoxels& voxels = paint.brick.voxels;
   const bool own_brick = voxels.box.size(0) <= (geometry_.block >> voxels.level) + 2 * kBorder + 1;
   if (own_brick) paint.brick.warm();
   return &paint;
@@ -90,13 +100,12 @@ BoxFinder::Verdict BoxFinder::judge(const Paint& paint, const Index3& block) con
     const std::scoped_lock lock(steep_mutex_);
     steep_.try_emplace({&paint, block}, std::move(steep));
   }
-  return {true, !paint.occupancy.has_clear_cells || paint.occupancy.tints(brick.cells_around(own)), has_steep,
-          precision};
+  return {true, !paint.occupancy.has_clear_cells || paint.occupancy.tints(own), has_steep, precision};
 }
 
 // Samples lie between the voxels' centres, so the voxels' faces leave room for rounding.
-Box BoxFinder::on_stage(const Paint& paint, const IndexBox& voxels) const {
-  const int voxel_size = 1 << paint.brick.voxels.level;
+Box BoxFinder::on_stage(const Brick& brick, const IndexBox& voxels) const {
+  const int voxel_size = 1 << brick.voxels.level;
   Box box;
   for (int axis = 0; axis < 3; ++axis) {
     box.min[axis] = voxels.low[axis] * voxel_size - corner_[axis];
@@ -121,14 +130,14 @@ Precision BoxFinder::precision_of(const Paint& paint, const Index3& block, const
   // The rays near an axis are mostly few, and the others need not share their doubles.
   const Rounding off_axes = steep.empty() ? rounding : rule_.at(rule_.off_axes(leeway), level, paint.span);
   if (off_axes != rounding) {
-    for (const IndexBox& voxels : std::exchange(steep, {})) spots.push_back({on_stage(paint, voxels), true});
+    for (const IndexBox& voxels : std::exchange(steep, {})) spots.push_back({on_stage(paint.brick, voxels), true});
     precision = precision_for(paint.brick, own, optics_, paint.sensitivity, off_axes, &steep);
   }
-  for (const IndexBox& voxels : steep) spots.push_back({on_stage(paint, voxels)});
+  for (const IndexBox& voxels : steep) spots.push_back({on_stage(paint.brick, voxels)});
   Rounding on_planes = rounding;
   on_planes.sample_error = kSlipOnPlanes * kSlipPerSpan * paint.span / (1 << level);
   // Checking the samples costs less than a search for the cliffs would.
-  if (!(paint.sensitivity.change_at(paint.brick.steepness) <= on_planes.most_change(paint.sensitivity)))
+  if (!(paint.sensitivity.change_at(paint.occupancy.cells.steepness) <= on_planes.most_change(paint.sensitivity)))
     precision = std::max(precision, Precision::checked);
   if (!colouring_) return precision;
   const Brick* colours = colour_brick_of(block);

@@ -43,11 +43,12 @@ class BoxFinder {
     const Paint* paint;  // Null if it adds nothing.
   };
 
+  const Cells& cells_for(const Brick& brick) const;
   const Paint* paint_of(const Index3& block) const;
   const Brick* colour_brick_of(const Index3& block) const;
   Precision precision_of(const Paint& paint, const Index3& block, const IndexBox& own,
                          std::vector<SteepSpot>& spots) const;
-  Box on_stage(const Paint& paint, const IndexBox& voxels) const;
+  Box on_stage(const Brick& brick, const IndexBox& voxels) const;
   Verdict judge(const Paint& paint, const Index3& block) const;
   // Remembers it, if this is the block's own brick.
   Verdict verdict_on(const Paint& paint, const Index3& block) const;

@@ -5,12 +5,12 @@
 #include <utility>
 
 #include "common/base/check.h"
-#include "common/base/huge_pages.h"
 #include "common/volume/left_out.h"
 #include "image/render/caster.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "image/render/brick.cpp"
+#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
@@ -19,114 +19,45 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-struct Ranges {
-  float *lows, *highs;
-};
+void replace_infinities(std::span<float> values) {
+  Floats largest = hn::Zero(kFloats);
+  size_t n = 0;
+  for (; n + kLanes <= values.size(); n += kLanes) largest = max_skipping_nan(hn::Abs(load(&values[n])), largest);
+  const bool has_none = hn::AllTrue(kFloats, largest < splat(kInfinity));
+  std::ranges::replace_if(values.subspan(has_none ? n : 0), [](float value) { return std::isinf(value); }, NAN);
+}
 
-// out[n] covers in[n], in[n + stride] and so on, kMost in all, or `count` if that is fewer. `length` is at least a
-// vector.
-template <int kMost>
-HWY_INLINE void merge(const float* lows, const float* highs, int64_t stride, int count, int64_t length, Ranges out) {
-  int64_t offsets[kMost];
-  unrolled<kMost>([&](int k) { offsets[k] = std::min(k, count - 1) * stride; });
-  for (int64_t next = 0; next < length; next += kLanes) {
-    const int64_t n = std::min(next, length - kLanes);
-    auto low = splat(kInfinity), high = splat(-kInfinity);
-    unrolled<kMost>([&](int k) {
-      low = min_skipping_nan(load(lows + n + offsets[k]), low);
-      high = max_skipping_nan(load(highs + n + offsets[k]), high);
-    });
-    store(low, out.lows + n);
-    store(high, out.highs + n);
+// Past the caches, which saves reading the lines that it overwrites.
+void stream_bytes(const std::byte* from, size_t count, std::byte* to) {
+  constexpr size_t kLineBytes = 64;
+  const size_t lead = std::min(-reinterpret_cast<uintptr_t>(to) % kLineBytes, count);
+  const size_t end = lead + (count - lead) / kLineBytes * kLineBytes;
+  std::memcpy(to, from, lead);
+  for (size_t n = lead; n < end; n += sizeof(Floats)) {
+    Floats some;
+    std::memcpy(&some, from + n, sizeof some);
+    hn::Stream(some, kFloats, reinterpret_cast<float*>(to + n));
   }
+  std::memcpy(to + end, from + end, count - end);
 }
 
-// Lane n covers from[n * kSide] to from[n * kSide + kSide].
-template <int kSide, class Pick>
-HWY_INLINE Floats merge_along_row(const float* from, Pick pick) {
-  const auto row = [&](int n) { return pick(load(from + n * kLanes), load(from + n * kLanes + 1)); };
-  return kLanes > 1 ? reduce_groups<kSide>(row, pick) : fold<kSide>(row, pick);
-}
-
-// The voxels of a part that each cell has along one axis, counted from the part's first.
-template <int kSide>
-struct CellSpans {
-  CellSpans(const Brick& brick, const IndexBox& part, int axis)
-      : lead(part.low[axis] - brick.voxels.box.low[axis]),
-        length(part.size(axis)),
-        first_cell(std::max(lead - 1, 0) / kSide),
-        end_cell(std::min((lead + length - 1) / kSide + 1, brick.cells.high[axis])) {}
-
-  int first(int cell) const { return std::max(cell * kSide - lead, 0); }
-  int count(int cell) const { return std::min(cell * kSide + kSide + 1 - lead, length) - first(cell); }
-
-  int lead, length, first_cell, end_cell;
-};
-
-// Merges planes, then rows, then neighbours in a row, so that the passes over the most values are the simplest.
-template <int kSide>
-void widen_cells_of(Brick& brick, const Voxels& part) {
-  const CellSpans<kSide> ys(brick, part.box, 1), zs(brick, part.box, 2);
-  const int64_t width = part.box.size(0), area = width * part.box.size(1);
-  const int64_t row_room = (brick.cells.size(0) + kLanes) * kSide + 1,
-                all_rows = row_room * (ys.end_cell - ys.first_cell);
-  thread_local std::vector<float> planes, row_lows, row_highs;
-  planes.resize(2 * (area + row_room));
-  row_lows.assign(all_rows, kInfinity), row_highs.assign(all_rows, -kInfinity);
-  const Ranges slab{planes.data(), planes.data() + area + row_room};
-  const auto row_of = [&, first = Ranges{row_lows.data(), row_highs.data()}](int y) {
-    return Ranges{first.lows + (y - ys.first_cell) * row_room, first.highs + (y - ys.first_cell) * row_room};
-  };
-  for (int z = zs.first_cell; z < zs.end_cell; ++z) {
-    const float* first = &part.values[zs.first(z) * area];
-    merge<kSide + 1>(first, first, area, zs.count(z), std::max<int64_t>(area, kLanes), slab);
-    for (int y = ys.first_cell; y < ys.end_cell; ++y) {
-      const int64_t at = ys.first(y) * width;
-      merge<kSide + 1>(slab.lows + at, slab.highs + at, width, ys.count(y), std::max<int64_t>(width, kLanes),
-                       row_of(y));
-      store(splat(kInfinity), row_of(y).lows + width), store(splat(-kInfinity), row_of(y).highs + width);
-    }
-    // Whole vectors reach into the next row of cells, or into the padding, and leave them as they are.
-    for (int x = 0; x < brick.cells.size(0); x += kLanes) {
-      for (int y = ys.first_cell; y < ys.end_cell; ++y) {
-        const int64_t cell = brick.cells.offset({x, y, z});
-        float *const lows = &brick.cell_lows[cell], *const highs = &brick.cell_highs[cell];
-        store(hn::Min(merge_along_row<kSide>(row_of(y).lows + x * kSide, Least()), load(lows)), lows);
-        store(hn::Max(merge_along_row<kSide>(row_of(y).highs + x * kSide, Greatest()), load(highs)), highs);
-      }
-    }
-  }
-}
-
-// Makes the cells' ranges take in a part of whole rows. A vector can be read from the start of each of its planes.
-HWY_FLATTEN void widen_cells(Brick& brick, const Voxels& part) {
-  brick.cell_shift == 1 ? widen_cells_of<2>(brick, part) : widen_cells_of<4>(brick, part);
-}
-
-// An empty or constant cell can give a share of NaN.
-void sum_up_cells(Brick& brick) {
-  const Floats zero = hn::Zero(kFloats);
-  Floats lowest = splat(kInfinity), highest = splat(-kInfinity), difference = zero, share = zero;
-  for (int64_t n = 0, count = brick.cells.count(); n < count; n += kLanes) {
-    const Floats low = load(&brick.cell_lows[n]), high = load(&brick.cell_highs[n]);
-    lowest = hn::Min(lowest, low), highest = hn::Max(highest, high);
-    difference = max_skipping_nan(high - low, difference);
-    share = max_skipping_nan((high - low) / hn::Abs(hn::Max(hn::Max(low, hn::Neg(high)), zero)), share);
-  }
-  const auto most = [](Floats values) { return hn::GetLane(hn::MaxOfLanes(kFloats, values)); };
-  brick.range = {-most(hn::Neg(lowest)), most(highest)};
-  brick.steepness = {most(difference), most(share)};
-}
-
-bool any_is_no_data(const float* values, int64_t count) {
-  int64_t n = 0;
-  for (; n + kLanes <= count; n += kLanes) {
+template <class Voxel>
+bool any_lacks_data(const Voxel* values, int64_t count) {
+  const auto left_out = hn::Set(kWords, sizeof(Voxel) == sizeof(float) ? kLeftOutBits : kLeftOutBits >> 16 << 16);
+  const auto lacking = [&](int64_t n) {
     const Floats some = load(values + n);
-    const auto left_out = hn::BitCast(kWords, some) == hn::Set(kWords, kLeftOutBits);
-    if (!hn::AllFalse(kFloats, hn::AndNot(hn::RebindMask(kFloats, left_out), hn::IsNaN(some)))) return true;
+    return hn::AndNot(hn::RebindMask(kFloats, hn::BitCast(kWords, some) == left_out), hn::IsNaN(some));
+  };
+  int64_t n = 0;
+  for (; n + kLanes < count; n += kLanes) {
+    if (!hn::AllFalse(kFloats, lacking(n))) return true;
   }
-  return std::any_of(values + n, values + count,
-                     [](float value) { return std::isnan(value) && std::bit_cast<uint32_t>(value) != kLeftOutBits; });
+  return !hn::AllFalse(kFloats, hn::And(lacking(n), hn::FirstN(kFloats, count - n)));
+}
+
+bool any_is_no_data(const BrickVoxels& voxels, int64_t first, int64_t count) {
+  return voxels.has_half_words ? any_lacks_data(reinterpret_cast<const HalfWord*>(voxels.data()) + first, count)
+                               : any_lacks_data(reinterpret_cast<const float*>(voxels.data()) + first, count);
 }
 
 }  // namespace dlvr::HWY_NAMESPACE
@@ -136,17 +67,20 @@ HWY_AFTER_NAMESPACE();
 namespace dlvr {
 namespace {
 
-HWY_EXPORT(widen_cells);
-HWY_EXPORT(sum_up_cells);
+HWY_EXPORT(replace_infinities);
+HWY_EXPORT(stream_bytes);
 HWY_EXPORT(any_is_no_data);
 
 // 64 a side and a border, which about fill a core's own cache.
 constexpr int64_t kSmallBrickVoxels = 66 * 66 * 66;
 
+// A larger brick has left the caches by the time that it is drawn.
+constexpr size_t kLeastStreamedBytes = 8 << 20;
+
 // The box with a border past each face of the volume that it touches, and at least a window wide.
-IndexBox with_borders(const Geometry& geometry, const Voxels& voxels) {
-  const IndexBox volume = geometry.voxels_of(geometry.grid(), voxels.level);
-  IndexBox box = voxels.box;
+IndexBox with_borders(const Geometry& geometry, Level level, IndexBox box) {
+  DLVR_CHECK(box.count() > 0);
+  const IndexBox volume = geometry.voxels_of(geometry.grid(), level);
   for (int axis = 0; axis < 3; ++axis) {
     if (box.low[axis] == 0) box.low[axis] -= kBorder;
     if (box.high[axis] == volume.high[axis]) box.high[axis] += kBorder;
@@ -155,113 +89,101 @@ IndexBox with_borders(const Geometry& geometry, const Voxels& voxels) {
   return box;
 }
 
-// In place, so a source with room to spare takes no fresh memory.
-void repeat_faces(Voxels& voxels, const IndexBox& box) {
-  const IndexBox from = std::exchange(voxels.box, box);
-  reserve_huge(voxels.values, box.count());
-  voxels.values.resize(box.count());
-  float* const values = voxels.values.data();
+// In place: `values` has those of `from`, and room for those of `box`.
+template <class Voxel>
+void repeat_faces(Voxel* values, const IndexBox& from, const IndexBox& box) {
   const int width = box.size(0), lead = from.low[0] - box.low[0], length = from.size(0);
   const auto row_at = [&](int y, int z) { return values + box.offset({box.low[0], y, z}); };
   // Rows only move up, so the last goes first.
   for (int z = from.high[2] - 1; z >= from.low[2]; --z) {
     for (int y = from.high[1] - 1; y >= from.low[1]; --y) {
-      float* const row = row_at(y, z);
-      std::memmove(row + lead, values + from.offset({from.low[0], y, z}), length * sizeof(float));
+      Voxel* const row = row_at(y, z);
+      std::memmove(row + lead, values + from.offset({from.low[0], y, z}), length * sizeof(Voxel));
       std::fill_n(row, lead, row[lead]);
       std::fill(row + lead + length, row + width, row[lead + length - 1]);
     }
   }
   for (int z = box.low[2]; z < box.high[2]; ++z) {
     for (int y = box.low[1]; y < box.high[1]; ++y) {
-      const float* nearest =
+      const Voxel* nearest =
           row_at(std::clamp(y, from.low[1], from.high[1] - 1), std::clamp(z, from.low[2], from.high[2] - 1));
       if (nearest != row_at(y, z)) std::copy_n(nearest, width, row_at(y, z));
     }
   }
 }
 
-}  // namespace
-
-Brick::Brick(const Geometry& geometry, Voxels source) { take(geometry, std::move(source)); }
-
-Brick::Brick(const Geometry& geometry, Voxels target, const BrickSource& source) {
-  const IndexBox inner = target.box, box = with_borders(geometry, target);
-  reserve_huge(target.values, box.count());
-  if (source.parts.size() == 1) {
-    target.values.resize(inner.count());
-    source.read(target);
-    take(geometry, std::move(target));
-    return;
-  }
-  voxels = {target.level, box, std::move(target.values)};
-  if (std::ssize(voxels.values) < box.count()) voxels.values.resize(box.count());
-  clear_cells();
-  const std::vector<float> left_out(size_t{1} * box.size(0) * box.size(1), kLeftOut);
-  thread_local Voxels part;
+template <class Voxel>
+void fill(const BrickSource& source, const BrickSource::Read<Voxel>& read, BrickVoxels& voxels) {
+  constexpr bool kAreFloats = std::is_same_v<Voxel, float>;
+  const auto make = [&](const IndexBox& own, const IndexBox& bordered, Voxel* into) {
+    const std::span values(into, own.count());
+    read(own, values);
+    if constexpr (kAreFloats) HWY_DYNAMIC_DISPATCH(replace_infinities)(values);
+    if (bordered != own) repeat_faces(into, own, bordered);
+  };
+  const IndexBox& box = voxels.box;
+  auto* const values = reinterpret_cast<Voxel*>(voxels.data());
+  if (source.parts.size() == 1) return make(source.box, box, values);
+  thread_local std::vector<Voxel> part;
   for (const auto& [own, is_left_out] : source.parts) {
     IndexBox bordered = own;
     for (int axis = 0; axis < 3; ++axis) {
-      if (own.low[axis] == inner.low[axis]) bordered.low[axis] = box.low[axis];
-      if (own.high[axis] == inner.high[axis]) bordered.high[axis] = box.high[axis];
+      if (own.low[axis] == source.box.low[axis]) bordered.low[axis] = box.low[axis];
+      if (own.high[axis] == source.box.high[axis]) bordered.high[axis] = box.high[axis];
     }
-    if (!is_left_out) {
-      part.box = own;
-      part.values.resize(own.count());
-      source.read(part);
-      if (bordered != own) repeat_faces(part, bordered);
-      part.values.resize(bordered.count() + kCellPadding);
-      HWY_DYNAMIC_DISPATCH(widen_cells)(*this, part);
-    }
+    if (std::ssize(part) < bordered.count()) part.resize(bordered.count());
     const int64_t area = int64_t{bordered.size(0)} * bordered.size(1);
+    if (is_left_out) {
+      std::fill_n(part.data(), area, kAreFloats ? kLeftOut : kLeftOutBits >> 16);
+    } else {
+      make(own, bordered, part.data());
+    }
     for (Index3 at = bordered.low; at[2] < bordered.high[2]; ++at[2]) {
-      const float* plane = is_left_out ? left_out.data() : &part.values[bordered.offset(at)];
-      std::copy_n(plane, area, &voxels.values[box.offset(at)]);
+      const Voxel* from = &part[is_left_out ? 0 : bordered.offset(at)];
+      if (voxels.bytes() < kLeastStreamedBytes) {
+        std::copy_n(from, area, values + box.offset(at));
+      } else {
+        HWY_DYNAMIC_DISPATCH(stream_bytes)(reinterpret_cast<const std::byte*>(from), area * sizeof(Voxel),
+                                           reinterpret_cast<std::byte*>(values + box.offset(at)));
+      }
     }
   }
-  find_range();
+  hwy::FlushStream();
 }
 
-void Brick::take(const Geometry& geometry, Voxels source) {
-  DLVR_CHECK(source.box.count() > 0 && std::ssize(source.values) == source.box.count());
-  const IndexBox box = with_borders(geometry, source);
-  voxels = std::move(source);
-  if (box != voxels.box) repeat_faces(voxels, box);
-  clear_cells();
-  HWY_DYNAMIC_DISPATCH(widen_cells)(*this, voxels);
-  find_range();
+// Smaller cells skip more, but take a quarter of a float for each voxel. That only pays for small, coarse bricks, which
+// are drawn often, and in which a cell is many pixels wide.
+int shift_of_fine_cells(const BrickVoxels& voxels) {
+  return voxels.level > 0 && voxels.box.count() <= kSmallBrickVoxels ? 1 : 2;
 }
 
-// Smaller cells skip more, but take a quarter of the voxels' memory. That only pays for small, coarse bricks, which are
-// drawn often, and in which a cell is many pixels wide.
-void Brick::clear_cells() {
-  cell_shift = voxels.level > 0 && voxels.box.count() <= kSmallBrickVoxels ? 1 : 2;
-  for (int axis = 0; axis < 3; ++axis) cells.high[axis] = ((voxels.box.size(axis) - 2) >> cell_shift) + 1;
-  cell_lows.assign(cells.count() + kCellPadding, INFINITY);
-  cell_highs.assign(cells.count() + kCellPadding, -INFINITY);
+}  // namespace
+
+Brick::Brick(const Geometry& geometry, const BrickSource& source)
+    : voxels(source.level, with_borders(geometry, source.level, source.box),
+             std::holds_alternative<BrickSource::Read<HalfWord>>(source.read)) {
+  std::visit([&](const auto& read) { fill(source, read, voxels); }, source.read);
+  if (source.ranges) coarse_ = Cells::known(voxels.box, source.box, *source.ranges);
+  range = coarse_cells().range;
 }
 
-void Brick::find_range() {
-  HWY_DYNAMIC_DISPATCH(sum_up_cells)(*this);
-  if (range.low > -INFINITY && range.high < INFINITY) return;
-  std::ranges::replace_if(voxels.values, [](float value) { return std::isinf(value); }, NAN);
-  clear_cells();
-  HWY_DYNAMIC_DISPATCH(widen_cells)(*this, voxels);
-  HWY_DYNAMIC_DISPATCH(sum_up_cells)(*this);
+const Cells& Brick::fine_cells() const {
+  std::call_once(measured_,
+                 [&] { fine_ = Cells::measured(voxels, shift_of_fine_cells(voxels), coarse_ ? &*coarse_ : nullptr); });
+  return fine_;
 }
 
 void Brick::warm() const {
   if (voxels.box.count() > kSmallBrickVoxels) return;
-  constexpr size_t kPerLine = 64 / sizeof(float);
-  const volatile float* values = voxels.values.data();
-  for (size_t n = 0, count = voxels.box.count(); n < count; n += kPerLine) [[maybe_unused]]
-    const float read = values[n];
+  constexpr size_t kLineBytes = 64;
+  const volatile std::byte* bytes = voxels.data();
+  for (size_t n = 0, count = voxels.bytes(); n < count; n += kLineBytes) [[maybe_unused]]
+    const std::byte read = bytes[n];
 }
 
 bool Brick::has_no_data() const {
-  std::call_once(searched_, [&] {
-    has_no_data_ = HWY_DYNAMIC_DISPATCH(any_is_no_data)(voxels.values.data(), voxels.box.count());
-  });
+  std::call_once(searched_,
+                 [&] { has_no_data_ = HWY_DYNAMIC_DISPATCH(any_is_no_data)(voxels, 0, voxels.box.count()); });
   return has_no_data_;
 }
 
@@ -269,28 +191,24 @@ bool Brick::has_no_data_in(const IndexBox& box) const {
   if (!has_no_data()) return false;
   for (int z = box.low[2]; z < box.high[2]; ++z) {
     for (int y = box.low[1]; y < box.high[1]; ++y) {
-      const float* row = &voxels.values[voxels.box.offset({box.low[0], y, z})];
-      if (HWY_DYNAMIC_DISPATCH(any_is_no_data)(row, box.size(0))) return true;
+      if (HWY_DYNAMIC_DISPATCH(any_is_no_data)(voxels, voxels.box.offset({box.low[0], y, z}), box.size(0))) return true;
     }
   }
   return false;
 }
 
-IndexBox Brick::cells_around(const IndexBox& own) const {
-  IndexBox around;
-  for (int axis = 0; axis < 3; ++axis) {
-    around.low[axis] = (own.low[axis] - kBorder - voxels.box.low[axis]) >> cell_shift;
-    around.high[axis] = ((own.high[axis] - kBorder - voxels.box.low[axis]) >> cell_shift) + 1;
-  }
-  return around;
+std::shared_ptr<const Brick> make_brick(const Geometry& geometry, const Voxels& voxels) {
+  DLVR_CHECK(std::ssize(voxels.values) == voxels.box.count());
+  const BrickSource::Read<float> copy = [&](const IndexBox&, std::span<float> into) {
+    std::ranges::copy(voxels.values, into.begin());
+  };
+  return std::make_shared<Brick>(geometry, BrickSource{voxels.level, voxels.box, {{voxels.box}}, copy});
 }
 
-std::shared_ptr<const Brick> make_brick(const Geometry& geometry, Voxels voxels) {
-  return std::make_shared<Brick>(geometry, std::move(voxels));
-}
-
+// The fine cells count whether or not they have been measured yet.
 size_t memory_bytes(const Brick& brick) {
-  return sizeof(Brick) + sizeof(float) * (brick.voxels.values.capacity() + 2 * brick.cell_lows.size());
+  const size_t cells = brick.voxels.box.count() >> (3 * shift_of_fine_cells(brick.voxels));
+  return sizeof(Brick) + brick.voxels.bytes() + 2 * sizeof(float) * cells;
 }
 
 }  // namespace dlvr

@@ -15,7 +15,7 @@ namespace dlvr {
 // One level of a block or of a region, with its border, ready to be drawn. Immutable. It may be cropped to any box that
 // reaches 3 voxels past all that the rays meet and the transfer function tints, since steps are cut at its faces.
 class Brick;
-std::shared_ptr<const Brick> make_brick(const Geometry& geometry, Voxels voxels);
+std::shared_ptr<const Brick> make_brick(const Geometry& geometry, const Voxels& voxels);
 size_t memory_bytes(const Brick& brick);
 
 // A transfer function, ready to be drawn with. Immutable, and worth keeping from frame to frame.

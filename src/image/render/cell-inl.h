@@ -20,6 +20,13 @@ inline Floats trilinear(Term term, Floats x, Floats y, Floats z) {
   return hn::MulAdd(plane(4), z, plane(0));
 }
 
+#if HWY_TARGET <= HWY_AVX2
+inline Floats splat_voxel(const float* voxel) { return splat(*voxel); }
+inline Floats splat_voxel(const HalfWord* voxel) {
+  return hn::BitCast(kFloats,
+                     hn::ShiftLeft<16>(hn::BitCast(kWords, hn::Set(hn::Repartition<HalfWord, FloatTag>(), *voxel))));
+}
+
 // Turns the values at a cell's corners into terms, for offsets that grow towards the other corners.
 template <class Vector>
 inline void take_differences(Vector (&terms)[8]) {
@@ -30,15 +37,15 @@ inline void take_differences(Vector (&terms)[8]) {
   });
 }
 
-template <int kPackets>
+template <int kPackets, class Voxel>
 DLVR_PASS void sample_in_cells(const Sampling sampling, uint64_t chosen, Batch<kPackets>& batch) {
   const Grid& grid = sampling.grid;
   const Route& route = sampling.stations.route;
   for_each_bit(chosen, [&](int64_t station) {
     const int64_t slot = sampling.stations[station].slot();
-    const float* first = grid.values + route.window[slot];
+    const Voxel* first = grid.values<Voxel>() + route.window[slot];
     Floats terms[8], corner[3];
-    unrolled<8>([&](int n) { terms[n] = splat(first[n % 2 + n / 2 % 2 * grid.row + n / 4 * grid.plane]); });
+    unrolled<8>([&](int n) { terms[n] = splat_voxel(&first[n % 2 + n / 2 % 2 * grid.row + n / 4 * grid.plane]); });
     take_differences(terms);
     terms[0] -= splat(sampling.centre);
     unrolled<3>([&](int axis) { corner[axis] = splat(route.corner[axis][slot]); });
@@ -49,13 +56,19 @@ DLVR_PASS void sample_in_cells(const Sampling sampling, uint64_t chosen, Batch<k
   });
 }
 
-#if HWY_TARGET <= HWY_AVX2
+inline __m256 load_four_twice(const float* from) { return _mm256_broadcast_ps(reinterpret_cast<const __m128*>(from)); }
+inline __m256 load_four_twice(const HalfWord* from) {
+  return _mm256_castsi256_ps(
+      _mm256_unpacklo_epi16(_mm256_setzero_si256(), _mm256_broadcastq_epi64(_mm_loadu_si64(from))));
+}
+
 // The terms of the eight cells around a voxel, for offsets from that voxel. Bits 0, 1 and 2 of a lane's number tell
 // whether its cell lies below the voxel in x, y and z.
 class Octants {
  public:
   // `first` is the lowest of the 3x3x3 voxels.
-  inline Octants(const Grid& grid, const float* first, float centre) {
+  template <class Voxel>
+  inline Octants(const Grid& grid, const Voxel* first, float centre) {
     const auto plane = [&](auto row, __m256* corners) {
       // The last row is loaded from a voxel earlier, so as never to read past the brick.
       const __m256 low = row(0), middle = row(grid.row), high = row(2 * grid.row - 1);
@@ -64,9 +77,9 @@ class Octants {
       corners[2] = _mm256_shuffle_ps(high, low, _MM_SHUFFLE(1, 1, 2, 2));
       corners[3] = _mm256_shuffle_ps(high, low, _MM_SHUFFLE(0, 2, 1, 3));
     };
-    const float *own = first + grid.plane, *above = own + grid.plane;
-    plane([&](int64_t n) { return _mm256_broadcast_ps(reinterpret_cast<const __m128*>(own + n)); }, terms_);
-    plane([&](int64_t n) { return _mm256_loadu2_m128(first + n, above + n); }, terms_ + 4);
+    const Voxel *own = first + grid.plane, *above = own + grid.plane;
+    plane([&](int64_t n) { return load_four_twice(own + n); }, terms_);
+    plane([&](int64_t n) { return _mm256_set_m128(load_four(first + n), load_four(above + n)); }, terms_ + 4);
     take_differences(terms_);
     terms_[0] = terms_[0] - _mm256_set1_ps(centre);
     unrolled<8>([&](int n) {
@@ -102,12 +115,12 @@ class Octants {
   Floats own_;
 };
 
-template <int kPackets>
+template <int kPackets, class Voxel>
 DLVR_PASS void sample_around_voxels(const Sampling sampling, uint64_t chosen, Batch<kPackets>& batch) {
   const Route& route = sampling.stations.route;
   for_each_bit(chosen, [&](int64_t station) {
     const int64_t slot = sampling.stations[station].slot();
-    const float* first = sampling.grid.values + route.window[slot];
+    const Voxel* first = sampling.grid.values<Voxel>() + route.window[slot];
     sampling.grid.prefetch_below(first);
     const Octants octants(sampling.grid, first, sampling.centre);
     Floats middle[3];

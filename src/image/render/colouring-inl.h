@@ -8,6 +8,7 @@
 
 #include <hwy/contrib/math/math-inl.h>
 
+#include "common/base/check.h"
 #include "image/render/blending-inl.h"
 #include "image/render/colouring.h"
 #include "image/render/sampling-inl.h"
@@ -15,10 +16,13 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// The second field's voxels, which may be cropped otherwise than the first's. Axes are in the Grid's order.
+// The second field's voxels, which may be cropped otherwise than the first's. They are never rounded. Axes are in the
+// Grid's order.
 class ColourGrid {
  public:
-  ColourGrid(const BoxToDraw& box, const Index3& axes) : values_(box.colour_brick->voxels.values.data()) {
+  ColourGrid(const BoxToDraw& box, const Index3& axes)
+      : values_(reinterpret_cast<const float*>(box.colour_brick->voxels.data())) {
+    DLVR_CHECK(!box.colour_brick->voxels.has_half_words);
     const IndexBox& own = box.colour_brick->voxels.box;
     const int32_t strides[] = {1, own.size(0), own.size(0) * own.size(1)};
     for (int n = 0; n < 3; ++n) {

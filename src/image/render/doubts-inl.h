@@ -80,6 +80,7 @@ HWY_NOINLINE inline bool is_in_doubt(const Site& site, const Cliffs& cliffs, con
   }
   if (cells.count() == 1) return false;
   const Grid& grid = site.grid;
+  const VoxelPointer values(grid.bytes, grid.has_half_words);
   float low = kInfinity, high = -kInfinity;
   int64_t without_data = 0;
   for (int z = cells.low[2]; z < cells.high[2]; ++z) {
@@ -87,7 +88,7 @@ HWY_NOINLINE inline bool is_in_doubt(const Site& site, const Cliffs& cliffs, con
       for (int x = cells.low[0]; x < cells.high[0]; ++x) {
         bool lacks_data = false;
         unrolled<8>([&](int n) {
-          const float value = grid.values[x + n % 2 + (y + n / 2 % 2) * grid.row + (z + n / 4) * grid.plane];
+          const float value = values[x + n % 2 + (y + n / 2 % 2) * grid.row + (z + n / 4) * grid.plane];
           low = std::min(low, value), high = std::max(high, value), lacks_data |= std::isnan(value);
         });
         without_data += lacks_data;

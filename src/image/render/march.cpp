@@ -136,10 +136,11 @@ class BoxPainter {
   void prefetch_voxels(int first_station, int end_station) const {
     const Grid& grid = site_.grid;
     for (int n = first_station; kSharesVoxels && n < end_station; ++n) {
-      const float* window = grid.values + scratch_.route.window[Station{scratch_.route.stations[n]}.slot()];
+      const int64_t window = scratch_.route.window[Station{scratch_.route.stations[n]}.slot()];
       unrolled<4>([&](int corner) {
         const int y = corner % 2, z = corner / 2;
-        __builtin_prefetch(window + 2 * ((y ^ z) + y * grid.row + z * grid.plane));
+        __builtin_prefetch(grid.bytes +
+                           ((window + 2 * ((y ^ z) + y * grid.row + z * grid.plane)) << grid.voxel_shift()));
       });
     }
   }
@@ -147,7 +148,8 @@ class BoxPainter {
   void paint_batch(int first_packet, const Stations& stations) {
     time_stations(site_.scale, &scratch_.rays.packets[first_packet], scratch_.crossings, stations, batch_);
     const Sampling sampling{site_.grid, centre_, pins_, scratch_.crossings, stations};
-    sample_stations(sampling, batch_);
+    site_.grid.has_half_words ? sample_stations<kPackets, HalfWord>(sampling, batch_)
+                              : sample_stations<kPackets, float>(sampling, batch_);
     if (box_.precision == Precision::checked)
       list_doubtful_rays(sampling, site_, cliffs_, reach_of_doubts_, batch_, first_packet, scratch_.doubtful);
     const ReachableOptics& optics = *box_.optics;

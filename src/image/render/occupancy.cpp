@@ -22,11 +22,11 @@ void reach_along(int32_t* words, int64_t count, int64_t stride) {
 }
 
 // Returns the number of tinted cells.
-int64_t mark_cells(const Brick& brick, const Optics& optics, int32_t* words) {
-  const int64_t count = brick.cells.count();
+int64_t mark_cells(const Cells& cells, const Optics& optics, int32_t* words) {
+  const int64_t count = cells.box.count();
   int64_t tinted_cells = 0;
   for (int64_t n = 0; n < count; n += kLanes) {
-    const Floats low = load(&brick.cell_lows[n]), high = load(&brick.cell_highs[n]);
+    const Floats low = load(&cells.lows[n]), high = load(&cells.highs[n]);
     Mask tinted = hn::FirstN(kFloats, 0);
     for (const ValueRange& range : optics.tinted) {
       tinted = hn::Or(tinted, hn::And(low <= splat(range.high), high >= splat(range.low)));
@@ -35,8 +35,8 @@ int64_t mark_cells(const Brick& brick, const Optics& optics, int32_t* words) {
     store(hn::IfThenElseZero(hn::RebindMask(kInts, tinted), splat_int(1)), words + n);
   }
   reach_along<1>(words, count, 1);
-  reach_along<3>(words, count, brick.cells.size(0));
-  reach_along<9>(words, count, brick.cells.size(0) * brick.cells.size(1));
+  reach_along<3>(words, count, cells.box.size(0));
+  reach_along<9>(words, count, cells.box.size(0) * cells.box.size(1));
   return tinted_cells;
 }
 
@@ -48,18 +48,21 @@ namespace dlvr {
 
 HWY_EXPORT(mark_cells);
 
-Occupancy::Occupancy(const Brick& brick, const Optics& optics) : box(brick.cells), cell_shift(brick.cell_shift) {
-  if (optics.tints_all(brick.range)) return;
+Occupancy::Occupancy(const Cells& of_cells, const Optics& optics) : cells(of_cells) {
+  if (optics.tints_all(cells.range)) return;
+  const IndexBox& box = cells.box;
   words.resize(box.count() + 2 * box.size(0) * box.size(1) + kCellPadding);
-  has_clear_cells = HWY_DYNAMIC_DISPATCH(mark_cells)(brick, optics, words.data()) < box.count();
+  std::fill(words.begin() + box.count(), words.end(), 0);
+  has_clear_cells = HWY_DYNAMIC_DISPATCH(mark_cells)(cells, optics, words.data()) < box.count();
 }
 
-bool Occupancy::tints(const IndexBox& cells) const {
-  const auto reach = [&](int axis, int from) { return std::min(cells.high[axis] - from, kOccupancyReach) - 1; };
-  for (int z = cells.low[2]; z < cells.high[2]; z += kOccupancyReach) {
-    for (int y = cells.low[1]; y < cells.high[1]; y += kOccupancyReach) {
-      for (int x = cells.low[0]; x < cells.high[0]; x += kOccupancyReach) {
-        if (words[box.offset({x, y, z})] >> (reach(0, x) + 3 * reach(1, y) + 9 * reach(2, z)) & 1) return true;
+bool Occupancy::tints(const IndexBox& voxels) const {
+  const IndexBox box = cells.around(voxels);
+  const auto reach = [&](int axis, int from) { return std::min(box.high[axis] - from, kOccupancyReach) - 1; };
+  for (int z = box.low[2]; z < box.high[2]; z += kOccupancyReach) {
+    for (int y = box.low[1]; y < box.high[1]; y += kOccupancyReach) {
+      for (int x = box.low[0]; x < box.high[0]; x += kOccupancyReach) {
+        if (words[cells.box.offset({x, y, z})] >> (reach(0, x) + 3 * reach(1, y) + 9 * reach(2, z)) & 1) return true;
       }
     }
   }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "image/render/brick.h"
 #include "image/render/optics.h"
@@ -14,14 +13,14 @@ constexpr int kOccupancyReach = 3;
 
 class Occupancy {
  public:
-  Occupancy(const Brick& brick, const Optics& optics);
+  Occupancy(const Cells& of_cells, const Optics& optics);
 
-  bool tints(const IndexBox& cells) const;
+  // Whether a sample among some voxels may be tinted.
+  bool tints(const IndexBox& voxels) const;
 
   // A word for each cell. Bit x + 3y + 9z tells whether anything is tinted from that cell to the one (x, y, z) further.
-  std::vector<int32_t> words;
-  IndexBox box;
-  int cell_shift;
+  PooledVector<int32_t> words;
+  const Cells& cells;
   bool has_clear_cells = false;  // Without any, nothing else here may be used.
 };
 

@@ -80,19 +80,21 @@ class BeamLanes {
 struct CellMap {
   const int32_t* words;
   int shift;
-  int32_t strides[3], bit_strides[3];
+  int32_t leads[3], strides[3], bit_strides[3];
 
-  CellMap(const Occupancy& occupancy, const Grid& grid) : words(occupancy.words.data()), shift(occupancy.cell_shift) {
-    const int32_t by_axis[] = {1, occupancy.box.size(0), occupancy.box.size(0) * occupancy.box.size(1)};
+  CellMap(const Occupancy& occupancy, const Grid& grid) : words(occupancy.words.data()), shift(occupancy.cells.shift) {
+    const IndexBox& box = occupancy.cells.box;
+    const int32_t by_axis[] = {1, box.size(0), box.size(0) * box.size(1)};
     const int32_t bits_by_axis[] = {1, kOccupancyReach, kOccupancyReach * kOccupancyReach};
     for (int n = 0; n < 3; ++n) strides[n] = by_axis[grid.axes[n]], bit_strides[n] = bits_by_axis[grid.axes[n]];
+    for (int n = 0; n < 3; ++n) leads[n] = occupancy.cells.lead[grid.axes[n]];
   }
 
   inline uint64_t tints(const BeamLanes::Extent& extent) const {
     Ints cell[3], reach[3];
     unrolled<3>([&](int axis) {
-      cell[axis] = hn::ShiftRightSame(extent.first[axis], shift);
-      reach[axis] = hn::ShiftRightSame(extent.last[axis], shift) - cell[axis];
+      cell[axis] = hn::ShiftRightSame(extent.first[axis] + splat_int(leads[axis]), shift);
+      reach[axis] = hn::ShiftRightSame(extent.last[axis] + splat_int(leads[axis]), shift) - cell[axis];
     });
     const Ints word =
         hn::GatherIndex(kInts, words, cell[0] + cell[1] * splat_int(strides[1]) + cell[2] * splat_int(strides[2]));

@@ -13,6 +13,7 @@
 #include "common/view/margin.h"
 #include "common/volume/far_places.h"
 #include "image/render/test_picture.h"
+#include "image/render/tile_source.h"
 
 namespace dlvr {
 namespace {
@@ -136,6 +137,7 @@ class RandomFrames {
 
   ColourBy colour_by(std::span<const float> values) { return {"second", transfer(values, 1)}; }
 
+  int bits() { return any_of({2, 4, 4, 5, 6, 6, 7, 15}); }
   Level level() { return random_() % kLevels; }
 
  private:
@@ -213,28 +215,24 @@ class RandomFrames {
   bool is_crowded_;
 };
 
-std::shared_ptr<const Brick> brick_from_tiles(const VoxelSource& volume, const TileChooser& chooser, Level level) {
+std::shared_ptr<const Brick> brick_from_tiles(const VoxelSource& volume, const TileChooser& chooser, Level level,
+                                              int bits) {
   const Geometry& geometry = volume.geometry();
   Voxels voxels{level, geometry.voxels_of(geometry.grid(), level), {}};
   for (int64_t n = 0; n < voxels.box.count(); ++n) voxels.values.push_back(volume.voxel(level, voxels.box.at(n)));
   std::string coded;
   const uint64_t checksum = encode_level(voxels.box, voxels.values, coded);
   const TileSet tiles(voxels.box, checksum, coded);
-  const TileSelection chosen = chooser.choose(tiles.index(), level, geometry.grid());
-  voxels.box = tiles.index().crop_to(chosen);
-  if (voxels.box.count() == 0) return nullptr;
-  voxels.values.resize(voxels.box.count());
-  tiles.decode(chosen, voxels.box, voxels.values);
-  return make_brick(geometry, std::move(voxels));
+  return decode_brick(geometry, level, tiles, chooser.choose(tiles.index(), level, geometry.grid(), {}, bits), bits);
 }
 
-std::vector<Light> draw_from_tiles(const VoxelSource& volume, const VoxelSource& second, const View& view,
-                                   Level level) {
+std::vector<Light> draw_from_tiles(const VoxelSource& volume, const VoxelSource& second, const View& view, Level level,
+                                   int bits) {
   const Geometry& geometry = volume.geometry();
-  Scene scene{geometry.grid(), {geometry.block_count(), brick_from_tiles(volume, {geometry, view}, level)}};
+  Scene scene{geometry.grid(), {geometry.block_count(), brick_from_tiles(volume, {geometry, view}, level, bits)}};
   if (view.colour_by)
     scene.colours.assign(geometry.block_count(),
-                         brick_from_tiles(second, TileChooser::for_colours(geometry, view), level));
+                         brick_from_tiles(second, TileChooser::for_colours(geometry, view), level, kEveryBit));
   std::vector<Light> picture(view.rays().width * view.rays().height);
   const Caster caster(geometry, view, make_optics(view.transfer), scene);
   Stripe stripe;
@@ -246,8 +244,8 @@ std::vector<Light> draw_from_tiles(const VoxelSource& volume, const VoxelSource&
 }
 
 // Whether the true pixel changes when the camera, the clip box and the cut move by a few roundings of a double.
-bool hangs_on_last_bits(const VoxelSource& volume, const VoxelSource& second, const View& view,
-                        const std::vector<Level>& levels, double x, double y) {
+bool hangs_on_last_bits(const VoxelSource& volume, const VoxelSource& second, const View& view, const Detail& levels,
+                        double x, double y) {
   const Box bounds = volume.geometry().bounds_of(volume.geometry().grid());
   const double doubt = 4e-15 * std::max({length(bounds.min), length(bounds.max), length(view.camera.position)});
   const Light unmoved = Reference(volume, view, &second).trace(levels, x, y);
@@ -276,7 +274,7 @@ struct Kind {
   bool fewer_rays = false, cut = false, surfaces = false, colour_by = false;
   bool block_by_block = false;  // From whole bricks, in a scene each.
   bool crowded = false;         // Cameras, cuts and the faces of boxes share a few planes.
-  bool far_eye = false, far_origin = false;
+  bool far_eye = false, far_origin = false, fewer_bits = false;
 };
 
 // Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
@@ -301,16 +299,18 @@ void check_random_frames(const Kind& kind) {
       if (kind.surfaces) view.show(random.surfaces(values));
       if (kind.colour_by) view.colour_by = random.colour_by(second_values);
       const Level level = random.level();
+      const int bits = kind.fewer_bits ? random.bits() : kEveryBit;
       const std::vector<Level> levels = uniform_levels(geometry, level);
       const std::vector<Light> picture = kind.block_by_block ? draw_picture(volume, view, levels, 1, &second)
-                                                             : draw_from_tiles(volume, second, view, level);
+                                                             : draw_from_tiles(volume, second, view, level, bits);
       const Reference reference(volume, view, &second);
+      const Detail detail(levels, bits);
       double worst = 0;
       for (int n = 0; n < std::ssize(picture); ++n, ++pixels) {
         const auto [x, y] = place_of_ray(n, view);
-        double error = pixel_error(reference, levels, x, y, picture[n]);
-        if (error > kMostError) error = std::min(error, error_from_nearest_side(reference, levels, x, y, picture[n]));
-        if (error > kMostError && hangs_on_last_bits(volume, second, view, levels, x, y)) error = 0, ++unjudged;
+        double error = pixel_error(reference, detail, x, y, picture[n]);
+        if (error > kMostError) error = std::min(error, error_from_nearest_side(reference, detail, x, y, picture[n]));
+        if (error > kMostError && hangs_on_last_bits(volume, second, view, detail, x, y)) error = 0, ++unjudged;
         worst = std::max(worst, error);
       }
       EXPECT_LE(worst, kMostError) << fmt::format("seed {}, dataset {}, frame {}", seed, dataset, frame);
@@ -322,6 +322,11 @@ void check_random_frames(const Kind& kind) {
 TEST_P(RandomFramesTest, EqualTheReference) { check_random_frames({}); }
 
 TEST_P(RandomFramesTest, EqualTheReferenceWithFewerRaysThanPixels) { check_random_frames({.fewer_rays = true}); }
+
+TEST_P(RandomFramesTest, EqualTheReferenceWithFewerBits) {
+  check_random_frames({.fewer_bits = true});
+  check_random_frames({.fewer_rays = true, .cut = true, .colour_by = true, .fewer_bits = true});
+}
 
 TEST_P(RandomFramesTest, EqualTheReferenceWithCuts) { check_random_frames({.cut = true}); }
 

@@ -18,14 +18,17 @@ constexpr bool kSamplesAroundVoxels = !kHasWindows || kPackets >= 2;
 
 // A brick's voxels. A window has fewer planes than rows, so y and z change places if packets are thinner along y.
 struct Grid {
-  const float* values;
+  const std::byte* bytes;
+  bool has_half_words;
   Index3 axes;
   int64_t row, three_rows, plane;  // Strides.
   int32_t last_cell;               // The offset of the last voxel that has seven more beyond it.
   int64_t bytes_to_below = 0;
 
   Grid(const BoxToDraw& drawn, const Stage& stage)
-      : values(drawn.brick->voxels.values.data()), axes(stage.axis_order()) {
+      : bytes(drawn.brick->voxels.data()),
+        has_half_words(drawn.brick->voxels.has_half_words),
+        axes(stage.axis_order()) {
     const IndexBox& box = drawn.brick->voxels.box;
     const int64_t strides[] = {1, box.size(0), int64_t{box.size(0)} * box.size(1)};
     row = strides[axes[1]], three_rows = 3 * row, plane = strides[axes[2]];
@@ -33,13 +36,19 @@ struct Grid {
     const double steps_down = kStripeRows * drawn.pitch + kWindowSide / 2.0;
     for (int axis = 0; axis < 3; ++axis) {
       const auto voxels_up = static_cast<int64_t>(steps_down * stage.axes.up[axis] * stage.voxels_per_step[axis]);
-      bytes_to_below += int64_t{sizeof(float)} * strides[axis] * (1 - voxels_up);
+      bytes_to_below += (strides[axis] << voxel_shift()) * (1 - voxels_up);
     }
   }
 
+  int voxel_shift() const { return has_half_words ? 1 : 2; }
+  template <class Voxel>
+  const Voxel* values() const {
+    return reinterpret_cast<const Voxel*>(bytes);
+  }
+
   // Bricks start cold. This asks for the voxels that the next stripe will need, which may lie outside the brick.
-  inline void prefetch_below(const float* voxel) const {
-    __builtin_prefetch(reinterpret_cast<const char*>(voxel) + bytes_to_below, 0, 2);
+  inline void prefetch_below(const void* voxel) const {
+    __builtin_prefetch(static_cast<const char*>(voxel) + bytes_to_below, 0, 2);
   }
 };
 
@@ -218,8 +227,39 @@ inline void load_pairs(const float* const (&rows)[4], const int32_t* offsets, Pa
 #endif
 }
 
+// Each lane's half-word and the next. With AVX2, single loads take an eighth off the sampler's time.
+inline Ints load_words(const HalfWord* row, const int32_t* offsets) {
+#if HWY_TARGET == HWY_AVX2
+  const auto word = [&](int lane) {
+    int32_t both = 0;
+    std::memcpy(&both, row + static_cast<uint32_t>(offsets[lane]), sizeof both);
+    return splat_int(both);
+  };
+  const auto two = [&](int lane) { return hn::OddEven(word(lane + 1), word(lane)).raw; };
+  const auto four = [&](int lane) { return Ints{_mm256_blend_epi32(two(lane), two(lane + 2), 0xCC)}; };
+  return hn::ConcatUpperLower(kInts, four(4), four(0));
+#else
+  return hn::GatherOffset(kInts, reinterpret_cast<const int32_t*>(row), hn::ShiftLeft<1>(load(offsets)));
+#endif
+}
+
+inline void load_pairs(const HalfWord* const (&rows)[4], const int32_t* offsets, Pair (&pairs)[4]) {
+  unrolled<4>([&](int n) {
+    const Ints both = load_words(rows[n], offsets);
+    pairs[n] = {hn::BitCast(kFloats, hn::ShiftLeft<16>(both)), hn::BitCast(kFloats, both & splat_int(-(1 << 16)))};
+  });
+}
+
+#if HWY_TARGET <= HWY_AVX2
+// A voxel and the next three in x.
+inline __m128 load_four(const float* from) { return _mm_loadu_ps(from); }
+inline __m128 load_four(const HalfWord* from) {
+  return _mm_castsi128_ps(_mm_unpacklo_epi16(_mm_setzero_si128(), _mm_loadu_si64(from)));
+}
+#endif
+
 // For rays that are too far apart for a window, and for those that may be pinned.
-template <int kPackets, bool kWithPins>
+template <int kPackets, class Voxel, bool kWithPins>
 DLVR_PASS void sample_lane_by_lane(const Sampling sampling, uint64_t chosen, Batch<kPackets>& batch) {
   const Grid& grid = sampling.grid;
   // The offsets go through memory, a pass ahead, so that reading them back does not wait for the store.
@@ -234,12 +274,12 @@ DLVR_PASS void sample_lane_by_lane(const Sampling sampling, uint64_t chosen, Bat
       store(hn::Min(hn::Max(offset, hn::Zero(kInts)), splat_int(grid.last_cell)), offsets[station][packet]);
     }
   });
-  const float* const rows[] = {grid.values, grid.values + grid.row, grid.values + grid.plane,
-                               grid.values + grid.plane + grid.row};
+  const Voxel* values = grid.values<Voxel>();
+  const Voxel* const rows[] = {values, values + grid.row, values + grid.plane, values + grid.plane + grid.row};
   for_each_bit(chosen, [&](int64_t station) {
     sample_beam(sampling, station, batch, [&](const Position& position, int packet) {
       const int32_t* lanes = offsets[station][packet];
-      unrolled<kLanes / 4>([&](int n) { grid.prefetch_below(grid.values + lanes[4 * n + 3 - n]); });
+      unrolled<kLanes / 4>([&](int n) { grid.prefetch_below(values + lanes[4 * n + 3 - n]); });
       Pair pairs[4];
       load_pairs(rows, lanes, pairs);
       if constexpr (kWithPins) return mix_up_to_faces(pairs, spot_among(sampling.pins, position), sampling.centre);

@@ -61,7 +61,7 @@ std::shared_ptr<const Brick> brick_of(const VoxelSource& field, const BlockTree&
   Voxels voxels{level, tree.voxels_of(box, level, kBorder), {}};
   for (int64_t n = 0; n < voxels.box.count(); ++n)
     voxels.values.push_back(field.voxel_of_tier(box.tier, level, voxels.box.at(n)));
-  return make_brick(tree.geometry(box.tier), std::move(voxels));
+  return make_brick(tree.geometry(box.tier), voxels);
 }
 
 // Gives each leaf or part a level in `detail`. Only a few get the finest ones, which take long to read.

@@ -45,6 +45,11 @@ constexpr float kInfinity = std::numeric_limits<float>::infinity();
 inline Floats splat(float value) { return hn::Set(kFloats, value); }
 inline Ints splat_int(int32_t value) { return hn::Set(kInts, value); }
 inline Floats load(const float* from) { return hn::LoadU(kFloats, from); }
+// Half-words, as floats.
+inline Floats load(const uint16_t* from) {
+  return hn::BitCast(kFloats,
+                     hn::ShiftLeft<16>(hn::PromoteTo(kWords, hn::LoadU(hn::Rebind<uint16_t, FloatTag>(), from))));
+}
 inline Ints load(const int32_t* from) { return hn::LoadU(kInts, from); }
 inline void store(Floats values, float* to) { hn::StoreU(values, kFloats, to); }
 inline void store(Ints values, int32_t* to) { hn::StoreU(values, kInts, to); }

@@ -61,29 +61,29 @@ class SurfaceMarcher::Tracer {
  private:
   // A step that meets a surface has an end in a cell of the brick that the surface crosses. So only those are sampled.
   void search(const CutRay& ray, const RaySpan& span, RayLight& light) const {
-    const Brick& brick = *box_.brick;
+    const Cells& cells = box_.brick->fine_cells();
     const Vec3 place = sampler_.place_of(sampler_.position_of(ray, span.from));
     Vec3 next{}, pace{};
-    std::array<int64_t, 3> strides{1, brick.cells.size(0), int64_t{brick.cells.size(0)} * brick.cells.size(1)};
+    std::array<int64_t, 3> strides{1, cells.box.size(0), int64_t{cells.box.size(0)} * cells.box.size(1)};
     Index3 cells_left{};
     int64_t cell = 0;
     for (int axis = 0; axis < 3; ++axis) {
-      const int last = brick.cells.size(axis) - 1;
-      const int index = std::min(static_cast<int>(std::clamp(place[axis], 0.0, 1e9)) >> brick.cell_shift, last);
+      const int last = cells.box.size(axis) - 1;
+      const int index = std::min(static_cast<int>(std::clamp(place[axis], 0.0, 1e9)) >> cells.shift, last);
       const bool rises = ray.direction[axis] > 0;
       const double per_voxel = sampler_.step() * ray.slowness[axis];
       cell += index * strides[axis];
       strides[axis] *= rises ? 1 : -1;
       cells_left[axis] = rises ? last - index : index;
-      pace[axis] = std::abs(per_voxel) * (1 << brick.cell_shift);
-      const double to_face = ((index + rises) << brick.cell_shift) - place[axis];
+      pace[axis] = std::abs(per_voxel) * (1 << cells.shift);
+      const double to_face = ((index + rises) << cells.shift) - place[axis];
       next[axis] = ray.direction[axis] == 0 || cells_left[axis] == 0 ? kNever : span.from + to_face * per_voxel;
     }
     Sample reached{-1};
     for (double time = span.from; time < span.to;) {
       const int axis = next[0] < next[1] ? (next[0] < next[2] ? 0 : 2) : (next[1] < next[2] ? 1 : 2);
       work_.effort += kEffortPerSurfaceCell;
-      if (band_of(brick.cell_lows[cell]) < band_of(brick.cell_highs[cell])) {
+      if (band_of(cells.lows[cell]) < band_of(cells.highs[cell])) {
         walk(ray, span, {time, std::min(next[axis], span.to)}, reached, light);
         if (light.transmittance <= kLeastTransmittance) return;
       }

@@ -22,7 +22,7 @@ inline Scene make_scene(const VoxelSource& volume, const IndexBox& blocks, const
     if (level != kMissing && !bricks[level]) {
       Voxels voxels{level, geometry.voxels_of(blocks, level, kBorder), {}};
       for (int64_t v = 0; v < voxels.box.count(); ++v) voxels.values.push_back(volume.voxel(level, voxels.box.at(v)));
-      bricks[level] = make_brick(geometry, std::move(voxels));
+      bricks[level] = make_brick(geometry, voxels);
     }
     scene.bricks.push_back(level == kMissing ? nullptr : bricks[level]);
   }

@@ -18,13 +18,14 @@ template <bool kDeep>
 struct Window {
   __m512 planes[4];
 
-  inline Window(const Grid& grid, const float* window) {
+  template <class Voxel>
+  inline Window(const Grid& grid, const Voxel* window) {
     unrolled<3 + kDeep>([&](int z) {
-      const float* first = opaque(window + z * grid.plane);
-      planes[z] = _mm512_castps128_ps512(_mm_loadu_ps(first));
-      planes[z] = _mm512_insertf32x4(planes[z], _mm_loadu_ps(first + grid.row), 1);
-      planes[z] = _mm512_insertf32x4(planes[z], _mm_loadu_ps(first + 2 * grid.row), 2);
-      planes[z] = _mm512_insertf32x4(planes[z], _mm_loadu_ps(first + grid.three_rows), 3);
+      const Voxel* first = opaque(window + z * grid.plane);
+      planes[z] = _mm512_castps128_ps512(load_four(first));
+      planes[z] = _mm512_insertf32x4(planes[z], load_four(first + grid.row), 1);
+      planes[z] = _mm512_insertf32x4(planes[z], load_four(first + 2 * grid.row), 2);
+      planes[z] = _mm512_insertf32x4(planes[z], load_four(first + grid.three_rows), 3);
     });
   }
 
@@ -43,7 +44,7 @@ struct Window {
   }
 };
 
-template <int kPackets, bool kDeep>
+template <int kPackets, class Voxel, bool kDeep>
 DLVR_PASS void sample_through_windows(const Sampling sampling, uint64_t chosen, Batch<kPackets>& batch) {
   const Route& route = sampling.stations.route;
   const auto place_of = [](Floats x, Floats y, Floats z) {
@@ -51,7 +52,7 @@ DLVR_PASS void sample_through_windows(const Sampling sampling, uint64_t chosen, 
   };
   for_each_bit(chosen, [&](int64_t station) {
     const int64_t slot = sampling.stations[station].slot();
-    const float* first = sampling.grid.values + route.window[slot];
+    const Voxel* first = sampling.grid.values<Voxel>() + route.window[slot];
     sampling.grid.prefetch_below(first);
     const Window<kDeep> window{sampling.grid, first};
     const auto corner = [&](int axis) { return splat(route.corner[axis][slot]); };
@@ -66,7 +67,7 @@ DLVR_PASS void sample_through_windows(const Sampling sampling, uint64_t chosen, 
 }
 #endif
 
-template <int kPackets>
+template <int kPackets, class Voxel>
 inline void sample_stations(const Sampling& sampling, Batch<kPackets>& batch) {
   uint64_t left = sampling.stations.all();
   const auto take = [&](uint8_t flag, auto sample) {
@@ -74,15 +75,15 @@ inline void sample_stations(const Sampling& sampling, Batch<kPackets>& batch) {
     if (chosen) sample(sampling, chosen, batch);
     left &= ~chosen;
   };
-  if (sampling.pins.any) take(Route::kAtRim, sample_lane_by_lane<kPackets, true>);
-  take(Route::kScattered, sample_lane_by_lane<kPackets, false>);
+  if (sampling.pins.any) take(Route::kAtRim, sample_lane_by_lane<kPackets, Voxel, true>);
+  take(Route::kScattered, sample_lane_by_lane<kPackets, Voxel, false>);
 #if HWY_TARGET <= HWY_AVX2
-  take(Route::kInCell, sample_in_cells<kPackets>);
-  take(Route::kAroundVoxel, sample_around_voxels<kPackets>);
+  take(Route::kInCell, sample_in_cells<kPackets, Voxel>);
+  take(Route::kAroundVoxel, sample_around_voxels<kPackets, Voxel>);
 #endif
 #if HWY_TARGET <= HWY_AVX3
-  take(Route::kDeep, sample_through_windows<kPackets, true>);
-  if (left) sample_through_windows<kPackets, false>(sampling, left, batch);
+  take(Route::kDeep, sample_through_windows<kPackets, Voxel, true>);
+  if (left) sample_through_windows<kPackets, Voxel, false>(sampling, left, batch);
 #endif
 }
 
