@@ -55,6 +55,8 @@ Such a picture can hang on the last bit of a double, so the two renderers [share
 
 ## The bits that tiles leave out
 
+This bound held up to release 0.5.0. Since [frames state their bits](fewer-bits.md), tiles add no error, and the ray caster has their 0.08.
+
 With `k` bits left out, a voxel is off by at most `δ = 2^(k−24)` of itself.
 Between voxels of one sign, every interpolated value has the same bound. In a tile with both signs, it is `δ` times the largest magnitude.
 

@@ -1,5 +1,7 @@
 # Tiles: reading less from cold disks
 
+The layers and the dither on this page were later replaced by [sections](fewer-bits.md).
+
 ## The problem
 
 Users roam over 120 timesteps, and caches hold under 1% of them. A scale model of that (48 holders, disks of 20 MB/s with 8 ms seeks, 20 MB of cache

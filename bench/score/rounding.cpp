@@ -36,12 +36,16 @@ class FieldVolume final : public VolumeSource {
 
 const std::map<std::string, RoundedField>& rounded_fields() {
   const auto narrow = [](double value) { return 0.465 + 0.013 * value; };
+  const auto root = [](double value) { return std::pow(value, 0.2); };
+  const auto logarithm = [](double value) { return std::log(2 * value); };
   static const std::map<std::string, RoundedField> kFields{
       {"nova", {"nova"}},
       {"web", {"web"}},
       {"jet", {"jet"}},
       {"smooth", {.kind = "nova", .zoom = 8}},
       {"narrow", {"jet", narrow, narrow}},
+      {"thin", {"nova", root, root}},  // Its shells are narrower than a step of 4 bits.
+      {"logarithm", {"nova", logarithm, logarithm, 1, true}},
       {"holes", {"nova", [](float value) { return value > 0.1F && value < 0.15F ? NAN : value; }}},
       // One transfer function begins right at this floor, and just above this medium.
       {"floor", {"nova", [](float value) { return std::max(value, 1.0F); }}},
@@ -66,6 +70,7 @@ std::vector<RoundingLoss> measure_rounding(const RoundedField& field, const Roun
     const Ranker ranker(tree, volume.summaries);
     for (NamedView& named : random_views(field.kind, trial.side, trial.image, trial.seed, trial.views)) {
       for (TransferPoint& point : named.view.transfer.points) point.value = field.point_of(point.value);
+      if (field.is_linear) named.view.transfer.scale = Scale::linear;
       const Ranking ranking = ranker.rank(named.view);
       if (ranking.empty()) continue;
       cases.push_back({named, ranking, estimate_bit_errors(tree, volume.summaries, named.view, ranking),

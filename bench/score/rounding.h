@@ -14,7 +14,8 @@ struct RoundedField {
   std::string kind;
   std::function<float(float)> value_of = std::identity();    // From the synthetic volume's.
   std::function<double(double)> point_of = std::identity();  // Likewise for its transfer functions' points.
-  int zoom = 1;  // It is the middle of a volume with sides so many times as long, and so has smoother voxels.
+  int zoom = 1;            // It is the middle of a volume with sides so many times as long, and so has smoother voxels.
+  bool is_linear = false;  // Its transfer functions are, even if those of its kind are not.
 };
 
 const std::map<std::string, RoundedField>& rounded_fields();

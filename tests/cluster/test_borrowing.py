@@ -70,6 +70,14 @@ def test_borrowers_draw_the_right_picture_and_never_a_deleted_datasets(cluster: 
     draw_and_verify(cluster, tmp_path / "second.png", seed=2)
 
 
+def test_borrowers_round_as_the_frame_says(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster("--set", "schedule=bits:3", "--set", "region_copies=0,0,0", holders=7)
+    load_on_slow_holders(cluster, seed=1)
+    draw_and_verify(cluster, file := tmp_path / "rounded.png", seed=1)
+    assert manifest_of(file.read_bytes())["bits"] == 3
+    assert borrowers_of(cluster)
+
+
 def test_stalled_and_dead_lenders_and_borrowers_cost_only_time(cluster: Cluster, tmp_path: Path) -> None:
     homes = load_on_slow_holders(cluster, seed=1)
     homes[0].pause()
