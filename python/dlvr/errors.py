@@ -57,6 +57,10 @@ class BadVolume(DlvrError, ValueError):
     """An array or a file cannot be uploaded as it is."""
 
 
+class Unreadable(BadVolume):
+    """An output is damaged, or still being written."""
+
+
 class MissingBlocksWarning(UserWarning):
     """A frame has holes, which could be mistaken for physics."""
 

@@ -8,7 +8,7 @@ import warnings
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from .errors import BadVolume
+from .errors import BadVolume, Unreadable
 from .readers.outputs import is_pattern, later_ones, listed, stamp_of
 
 _POLL_S = 0.5
@@ -33,7 +33,7 @@ def follow_outputs(outputs: Any, load: Callable[[Sequence[str]], None], most_idl
         raise BadVolume(f"there is no {absent[0]}. To wait for a run's first output, give a pattern in quotes.")
     loaded: set[str] = set()
     seen: dict[str, tuple[Any, float]] = {}  # Each waiting output's stamp, and since when it has had that.
-    failure: tuple[Any, BadVolume] | None = None  # That of the newest output, with its stamp.
+    failure: tuple[Any, Unreadable] | None = None  # That of the newest output, with its stamp.
     busy_at = time.monotonic()
     while True:
         found = listed([*named, *patterns, *(later_ones(max(named, key=_numbered)) if named else [])])
@@ -53,7 +53,7 @@ def follow_outputs(outputs: Any, load: Callable[[Sequence[str]], None], most_idl
                 loaded.update(batch)
                 failure, busy_at = None, time.monotonic()
                 continue
-        except BadVolume as error:
+        except Unreadable as error:
             if len(waiting) > 1:
                 raise
             failure = seen[waiting[0]][0], error

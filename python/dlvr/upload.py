@@ -12,6 +12,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
@@ -264,11 +265,14 @@ class Upload:
         def count(blocks: int) -> None:
             nonlocal saved
             saved += blocks
-            bar.update(blocks)
+            if bar is not None:
+                bar.update(blocks)
             if callable(self._progress):
                 self._progress(saved, total)
 
-        with tqdm(total=total, desc=self._dataset["name"], unit="block", disable=self._progress is not True) as bar:
+        # Even a disabled bar takes a lock, which a forked process may have inherited as held.
+        show = partial(tqdm, total=total, desc=self._dataset["name"], unit="block")
+        with show() if self._progress is True else contextlib.nullcontext() as bar:
             yield count
 
     def _send(self, timestep: int, snapshot: AnySnapshot, blocks: Set[int], count: Callable[[int], None]) -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import subprocess
 
+import h5py
 import numpy as np
 import pytest
 from plotfiles import Blocks, around, athdf, plotfile
@@ -149,6 +150,23 @@ def test_a_running_simulation_is_followed(cluster, client, tmp_path):
         finally:
             loader.terminate()
     assert mean(cluster, "live", 1) == pytest.approx(3)
+
+
+def test_following_ends_on_a_mistake_or_when_nothing_more_comes(client, tmp_path, monkeypatch):
+    monkeypatch.setattr("dlvr.following._QUIET_S", 0)
+    output(tmp_path, 0), output(tmp_path, 1)
+    with pytest.raises(dlvr.BadVolume, match="no field"):
+        client.ingest("ended", "plt00010", "nonsense", follow=True)
+    assert client.ingest("ended", "plt*", "density", follow=0.1)[0]["ready"] == [0, 1]
+
+
+def test_a_spherical_array_is_handed_over_to_be_refined(cluster, client):
+    r, theta = np.geomspace(0.01, 1, 9), np.linspace(0, np.pi, 5)
+    with h5py.File("star.h5", "w") as file:
+        file.update(r=r, theta=theta, phi=[0.0], rho=np.broadcast_to(1 / np.diff(r**3), (1, 4, 8)))
+    cluster.run("ingest", "--dataset", "star", "--spherical", "r,theta,phi", "--refined", "star.h5")
+    found = client.statistics("star")
+    assert (found.integral, found.max) == pytest.approx((8 * 4 / 3 * np.pi, 1 / np.diff(r**3)[0]), rel=0.01)
 
 
 def test_a_curved_grid_may_grow_within_its_box(cluster, client, tmp_path):

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from ..errors import BadVolume
+from ..errors import BadVolume, Unreadable
 
 
 def one_dataset(given: Any) -> Any:
@@ -18,7 +18,7 @@ def one_dataset(given: Any) -> Any:
     try:
         given = _loaded(given) if isinstance(given, str | os.PathLike) else given
     except (OSError, YTException) as error:
-        raise BadVolume(f"yt cannot open {given}: {error}") from error
+        raise Unreadable(f"yt cannot open {given}: {error}") from error
     if isinstance(given, Dataset):
         return _with_grids(given) if given._index_class.__name__ == "AthenaPPLogarithmicIndex" else given
     if hasattr(given, "ds"):

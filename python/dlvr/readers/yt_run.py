@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from ..errors import BadVolume, DlvrError
+from ..errors import BadVolume, DlvrError, Unreadable
 from ..leaves import refined_source
 from ..metadata.described import Refinement
 from ..processes import in_processes
@@ -65,11 +65,14 @@ def _about(name: str) -> Iterator[None]:
     """Whatever goes wrong in reading is a BadVolume that names the output."""
     try:
         yield
-    except Exception as error:  # Each of yt's readers has errors of its own for a damaged file.
-        if isinstance(error, DlvrError | MemoryError) and (not isinstance(error, BadVolume) or name in str(error)):
+    except BadVolume as error:
+        if name in str(error):
             raise
-        cause = error if isinstance(error, BadVolume) else f"yt cannot read it ({type(error).__name__}: {error})"
-        raise BadVolume(f"{name}: {cause}") from error
+        raise type(error)(f"{name}: {error}") from error
+    except (DlvrError, MemoryError):
+        raise
+    except Exception as error:  # Each of yt's readers has errors of its own for a damaged file.
+        raise Unreadable(f"{name}: yt cannot read it ({type(error).__name__}: {error})") from error
 
 
 @dataclass
@@ -199,7 +202,7 @@ class Output:
         with _about(self.header.name):
             fields = self._leaves.read(tree, self.volumes(tree.block), leaves, processes)
             if stamp_of(self._output) != self.header.stamp:
-                raise BadVolume("it has changed since the load began. Load it once it is finished, or give --follow.")
+                raise Unreadable("it has changed since the load began. Load it once it is finished, or give --follow.")
         is_whole = needed_for(tree, leaves)[1]
         in_processes(lambda tiers: tiers.average(is_whole), fields, processes)
         return fields
