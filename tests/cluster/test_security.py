@@ -45,7 +45,7 @@ def test_only_a_gateway_can_delete_data(cluster: Cluster) -> None:
     call(victim, gateway, "DropData", drop)
 
 
-@pytest.mark.parametrize("name", ["PutBlocks", "ReadBlocks", "ReadRegion"])
+@pytest.mark.parametrize("name", ["PutBlocks", "ReadBlocks", "ReadRegion", "CutPart", "ReadBundle"])
 def test_reading_and_writing_need_a_grant(cluster: Cluster, name: str) -> None:
     for keys in cluster.holders[1], None:
         with pytest.raises(CallFault, match=r"bad_grant|wrong_role"):
@@ -86,7 +86,7 @@ def test_a_gateway_hangs_up_on_a_stranger(cluster: Cluster) -> None:
         call(cluster.gateways[0], None, "Ping")
 
 
-@pytest.mark.parametrize("version", ["dlvr/2", "dlvr/3", "dlvr/4", "dlvr/5", "dlvr/7"])
+@pytest.mark.parametrize("version", ["dlvr/2", "dlvr/3", "dlvr/4", "dlvr/5", "dlvr/6", "dlvr/8"])
 def test_another_version_is_refused(cluster: Cluster, version: str) -> None:
     with pytest.raises(ssl.SSLError):
         node_protocol.connect(cluster.holders[0], cluster.gateways[0], version)

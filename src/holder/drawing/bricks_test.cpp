@@ -7,6 +7,7 @@
 #include "common/protocol/convert.h"
 #include "common/tiles/coded_level.h"
 #include "holder/store/faulty_disk.h"
+#include "holder/store/part_copies.h"
 #include "image/render/brick.h"
 
 namespace dlvr {
@@ -100,6 +101,32 @@ TEST_F(BrickReaderTest, ReadsOnlyTheTilesAndBitsThatAViewNeedsAndEachOnce) {
   const std::shared_ptr<const Brick> brick = use(above(4.1, 100));
   EXPECT_NEAR(brick->voxels.at({5, 6, 60}), value_at({5, 6, 60}), 1e-5);
   EXPECT_LT(brick->voxels.box.size(2), 40);
+}
+
+TEST_F(BrickReaderTest, APartServesNoTaskWithMoreBitsEvenFromMemory) {
+  wire::CutPart request;
+  add_key(*request.mutable_block(), block);
+  *request.mutable_geometry() = to_wire(kGeometry);
+  request.set_bits(6);
+  const auto answer = cut_part(store, request, [] {});
+  BundleDraft draft(kGeometry, {.finest = 0, .bits = 6});
+  draft.add(draft.check(std::array{block.block}, answer), answer);
+  store.put({}, kGeometry, draft.items(), Time(), [] {});
+
+  const auto read_part = [&](int its_bits) {
+    const std::shared_ptr<Job> job = job_for(above(0.5));
+    job->task.scenes = {TreeRange::of(TreeBox().octant(0))};
+    job->task.from_parts = true;
+    job->task.bits = its_bits;
+    job->fetches.clear();
+    fetcher.provide_for(*job);
+    return read(job);
+  };
+  EXPECT_EQ(read_part(9), ResultKind::absent);
+  EXPECT_EQ(read_part(6), std::nullopt);
+  EXPECT_EQ(read_part(4), std::nullopt);
+  EXPECT_EQ(read_part(9), ResultKind::absent);
+  EXPECT_EQ(read_part(kEveryBit), ResultKind::absent);
 }
 
 TEST_F(BrickReaderTest, AHotSmallBrickStaysDecodedUntilAViewNeedsMoreOfIt) {
