@@ -75,7 +75,7 @@ class UploadOptions {
   std::optional<uint32_t> timesteps_, first_timestep_;
   unsigned threads_;
   uint64_t memory_mb_;
-  double wait_s_ = 60;
+  double wait_s_ = 120;
   bool json_ = false, append_ = false;
 };
 
