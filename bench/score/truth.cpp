@@ -88,8 +88,9 @@ std::shared_ptr<const Brick> join_bricks(const LoadedVolume& volume, const Index
   Voxels joined{level, volume.geometry.voxels_of(blocks, level, kBorder), {}};
   joined.values.resize(joined.box.count());
   for (int64_t n = 0; n < blocks.count(); ++n) {
-    const Voxels& part = volume.bricks[volume.geometry.block_id(blocks.at(n))][level]->voxels;
-    copy_overlap(part.box, part.values, joined.box, joined.values);
+    const BrickVoxels& part = volume.bricks[volume.geometry.block_id(blocks.at(n))][level]->voxels;
+    const std::span floats(reinterpret_cast<const float*>(part.data()), part.box.count());
+    copy_overlap(part.box, floats, joined.box, joined.values);
   }
   return make_brick(volume.geometry, std::move(joined));
 }
