@@ -80,7 +80,10 @@ function addSliceControls(model) {
     model.change((view) => {
       view.own.slice = view.slice ?? view.own.slice;
       if (!mode.value || !model.dataset) return delete view.slice;
-      view.slice = { at: middleOf(model.dataset), zoom: 1, ...view.own.slice, axis: Number(mode.value) };
+      // In a refined mesh, the middle may be far from all that the user has zoomed in on.
+      const { focus, zoom } = view.camera;
+      const first = model.dataset.refined ? { at: [...focus], zoom } : { at: middleOf(model.dataset), zoom: 1 };
+      view.slice = { ...first, ...view.own.slice, axis: Number(mode.value) };
       if (!view.own.slice || view.own.slice.axis === view.slice.axis) return;
       const meant = view.slice.at.map((at, n) => (at === turn.fitted[n] ? turn.meant[n] : at));
       turn = { meant, fitted: fittedCentre(model.dataset, { ...view.slice, at: meant }, byId("stage")) };

@@ -82,6 +82,18 @@ def test_some_frames_keep_every_bit_among_others_that_do_not(rounding: Cluster, 
         assert violations(rounding, png) == []
 
 
+def test_the_commands_report_bits_and_keep_every_bit_when_they_draw_again(rounding: Cluster, tmp_path) -> None:
+    def render(name: str, *options: object) -> tuple[int | None, bool]:
+        report = json.loads(rounding.run("render", *options, "-o", tmp_path / name, "--json").stdout)
+        return report["bits"], report["full_detail"]
+
+    (tmp_path / "view.json").write_text(json.dumps(view_of("signed")))
+    assert render("rounded.png", tmp_path / "view.json") == (3, False)
+    assert "voxels rounded to 3 of 23 bits" in rounding.run("verify", tmp_path / "rounded.png").stdout
+    assert render("exact.png", tmp_path / "rounded.png", "--every-bit") == (None, True)
+    assert render("again.png", tmp_path / "exact.png", "--azimuth", 10) == (None, True)
+
+
 def test_surfaces_and_colours_are_never_rounded(rounding: Cluster) -> None:
     surfaces = view_of("signed", surfaces=[{"value": 0.3}])
     del surfaces["transfer"]

@@ -93,6 +93,9 @@ def test_it_goes_to_the_peak_and_the_scale_bar_measures_what_is_there(browser: B
     page.wait_for_state("final")
     page.driver.get(link)
     wait_for(lambda: page.sent[-1]["camera"] == close["camera"], "the link's view")
+    page.set("mode", 2)
+    page.wait_for_slice(f"z = {ORIGIN[2] + PEAK[2]:.6f}"[:-1])
+    assert page["levels"].text == "Full resolution"
 
 
 def test_it_shows_where_the_mesh_of_the_timestep_on_show_is_fine(browser: Browser, cluster: Cluster) -> None:
