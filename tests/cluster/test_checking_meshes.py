@@ -89,19 +89,17 @@ def test_random_frames_of_random_trees(cluster, seed):
         assert violations(cluster, png) == [], view
 
 
-def test_coarse_frames_while_holders_are_dead_paused_and_slow(start_cluster):
-    cluster = start_cluster("--set", "repair_grace_s=600", holders=6)
-    mesh = RandomMesh(cluster, 10)
+@pytest.mark.parametrize(("level", "seed"), [(1, 9), (3, 10)])
+def test_coarse_and_rounded_frames_while_one_holder_is_dead_and_one_paused(start_cluster, level, seed):
+    cluster = start_cluster("--set", f"policy.schedule=level:{level}+bits:5", holders=6)
+    mesh = RandomMesh(cluster, seed)
     cluster.holders[0].kill()
     cluster.holders[1].pause()
-    for holder in cluster.holders[2:]:
-        cluster.fault("slow", holder, 100)
-    frames = [draw(cluster, mesh.random_view() | {"width": 800, "height": 600, "limit_ms": 4000}) for _ in range(4)]
+    frames = [draw(cluster, mesh.random_view()) for _ in range(5)]
     cluster.holders[1].resume()
-    for holder in cluster.holders[2:]:
-        cluster.fault("slow", holder, 1)
-    assert any(max(manifest_of(png)["blocks"]["level"], default=0) > 0 for png in frames)
-    assert [violations(cluster, png, pixels=300) for png in frames] == [[]] * len(frames)
+    assert {drawn for png in frames for drawn in manifest_of(png)["blocks"]["level"]} == {level}
+    assert 5 in {manifest_of(png).get("bits") for png in frames}
+    assert [violations(cluster, png) for png in frames] == [[]] * len(frames)
 
 
 def test_a_star_from_its_whole_to_voxels_a_billionth_of_its_size(cluster):
