@@ -44,7 +44,7 @@ ReadyTimestep timestep_on(const BlockTree& tree) {
 // Each zoom halves the distance from the star's core so often.
 void measure(const BlockTree& tree, const std::vector<int>& zooms) {
   const ReadyTimestep timestep = timestep_on(tree);
-  FleetModel fleet({});
+  FleetModel fleet;
   const Time now = Clock::now();
   for (HolderId id = 0; id < kHolders; ++id) {
     fleet.set_holder(id, std::to_string(id), Standing::well, std::chrono::milliseconds(2));

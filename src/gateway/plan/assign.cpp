@@ -39,6 +39,19 @@ StripeMask stripes_between(int first, int end) {
   return end - first >= kStripePeriod ? ~StripeMask{0} : std::rotl((StripeMask{1} << (end - first)) - 1, first);
 }
 
+// Holders read no leaf that lies between the rays, as the smallest and coarsest mostly do.
+double share_met(const RankedView& ranked_view, const PieceEstimate& estimate, int block) {
+  constexpr size_t kSamples = 16;
+  constexpr double kFacesAroundOutline = 2.25;
+  const auto entries = ranked_view.entries(estimate.piece);
+  double met = 0, samples = 0;
+  for (size_t n = 0; n < entries.size(); n += entries.size() / kSamples + 1, ++samples) {
+    const double pixels_across = static_cast<double>(block) / ranked_view.ranking()[entries[n].rank].pitch;
+    met += std::min(kFacesAroundOutline * pixels_across * pixels_across * ray_share(estimate.cuts.grid), 1.0);
+  }
+  return met / samples;
+}
+
 // One large brick, or all the small ones of a class.
 struct BrickNeed {
   std::optional<BrickTag> tag;
@@ -294,8 +307,11 @@ Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, const Drawer
     return bricks;
   }
   for (Level level = 0; level < kLevels; ++level) {
-    if (estimate.counts[level])
-      add(ranked_view_.entries(estimate.piece).front(), level, region ? 1 : estimate.counts[level]);
+    if (!estimate.counts[level]) continue;
+    const double met =
+        level == kCoarsest && !facts.tree.is_uniform() ? share_met(ranked_view_, estimate, facts.geometry.block) : 1;
+    add(ranked_view_.entries(estimate.piece).front(), level,
+        region ? 1 : static_cast<int>(std::ceil(met * estimate.counts[level])));
   }
   return bricks;
 }

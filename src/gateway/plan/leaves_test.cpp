@@ -6,34 +6,64 @@
 #include "common/protocol/task_blocks.h"
 #include "common/volume/test_trees.h"
 #include "gateway/plan/cover.h"
+#include "gateway/plan/read_demand.h"
 #include "gateway/plan/test_fleet.h"
 
 namespace dlvr {
 namespace {
 
-TEST(Cover, GivesEachTaskManyLeavesWhateverTheirTiers) {
-  constexpr BlockId kRun = 200;
+constexpr BlockId kRun = 200;  // Of ids with the same holders.
+
+BlockTree refined_around_a_point() {
   const Vec3 core{{30, 33, 35}};
   const PlainTree plain({{64, 64, 64}, 32}, [&](const PlainLeaf& block) {
     const Vec3 size = block.bounds.max - block.bounds.min;
     return block.tier < 11 && length(block.bounds.min + 0.5 * size - core) < 2 * size[0];
   });
-  const BlockTree tree = BlockTree::parse(plain.geometry, plain.split);
+  return BlockTree::parse(plain.geometry, plain.split);
+}
+
+// Each leaf is a pixel wide.
+class RefinedPlans : public testing::Test {
+ protected:
+  RefinedPlans() {
+    for (BlockId id = 0; id < tree.leaf_count(); ++id) {
+      const auto first = static_cast<HolderId>(id / kRun % 3 * kCopies);
+      replicas.push_back({first, static_cast<HolderId>(first + 1), static_cast<HolderId>(first + 2)});
+      fingerprints.push_back(1000 + id);
+      if (id % 7 != 0) ranking.push_back({.id = id, .effort = {8, 4, 2, 1}, .pixels = 1, .end_stripe = 1, .pitch = 32});
+    }
+    timestep = {
+        std::make_shared<const TimestepFacts>(TimestepKey{}, tree, fingerprints, std::vector<Summary>(replicas.size())),
+        std::make_shared<const std::vector<Replicas>>(replicas)};
+    add_test_holders(fleet);
+    for (HolderModel& holder : fleet.holders()) holder.reads.cold.fill({1e-9, 1, 1});
+  }
+
+  const BlockTree tree = refined_around_a_point();
   std::vector<Replicas> replicas;
   std::vector<Fingerprint> fingerprints;
   Ranking ranking;
-  for (BlockId id = 0; id < tree.leaf_count(); ++id) {
-    const auto first = static_cast<HolderId>(id / kRun % 3 * kCopies);
-    replicas.push_back({first, static_cast<HolderId>(first + 1), static_cast<HolderId>(first + 2)});
-    fingerprints.push_back(1000 + id);
-    if (id % 7 != 0) ranking.push_back({.id = id, .effort = {8, 4, 2, 1}, .pixels = 1, .end_stripe = 1});
-  }
-  const ReadyTimestep timestep{
-      std::make_shared<const TimestepFacts>(TimestepKey{}, tree, fingerprints, std::vector<Summary>(replicas.size())),
-      std::make_shared<const std::vector<Replicas>>(replicas)};
+  ReadyTimestep timestep;
+  FleetModel fleet;
+};
+
+TEST_F(RefinedPlans, ExpectFewRaysToReadFewLeaves) {
+  const RankedView ranked_view(tree, kTestCamera, ranking, 0, 0, {1024, 1024});
+  const auto disk_seconds = [&](RayGrid grid) {
+    Assigner assigner(ranked_view, timestep, fleet, fleet.holders(), 1);
+    return cover(assigner, {.grid = grid}, {Priority::normal, kTestStart, Time::max(), Time::max()}).demand[kDisks];
+  };
+  EXPECT_LT(disk_seconds(8), disk_seconds(0) / 10);
+}
+
+TEST_F(RefinedPlans, CountWhatEvenSmallLeavesTakeToRead) {
+  const ReadDemand demand = read_demand(RankedView(tree, kTestCamera, ranking), timestep, fleet);
+  EXPECT_GT(demand.back()[0].effort, ranking.size() * sizeof(float) * 32 * 32 * 32);
+}
+
+TEST_F(RefinedPlans, GiveEachTaskManyLeavesWhateverTheirTiers) {
   const RankedView ranked_view(tree, kTestCamera, ranking);
-  FleetModel fleet({});
-  add_test_holders(fleet);
   Assigner assigner(ranked_view, timestep, fleet, fleet.holders(), 1);
   const Cuts cuts{{100, 500, 900}};
 

@@ -12,19 +12,20 @@ struct BlockReading {
 };
 
 // By level. A holder's speed is both its share of the blocks and the weight of its disk.
-std::array<BlockReading, kCoarsest> reading_per_block(const Geometry& geometry, const FleetModel& fleet, int bits) {
+std::array<BlockReading, kCoarsest> reading_per_block(const BlockTree& tree, const FleetModel& fleet, int bits) {
   const double capacity = fleet.capacity();
   std::array<double, kCoarsest> bytes{};
   for (Level level = 0; level < kCoarsest; ++level)
-    bytes[level] = read_share(bits) * full_brick_bytes(geometry, 0, level);
+    bytes[level] = read_share(bits) * full_brick_bytes(tree.geometry(), 0, level);
   std::array<BlockReading, kCoarsest> per_block;
   for (const HolderModel& holder : fleet.holders()) {
     const double share = holder.standing == Standing::well ? holder.speed / capacity : 0;
     for (Level level = 0; level < kCoarsest; ++level) {
       const auto& [cold, warm] = std::tie(holder.reads.cold, holder.reads.warm);
       // Coarse levels are mostly drawn from regions, which are often kept decoded.
-      const int own = read_class(0, level, bits), usual = read_class(level, level, bits);
-      per_block[level].cold.add(share * bytes[level], {share * cold[own].disk_s, (level ? warm : cold)[usual].effort});
+      const Level region = tree.is_uniform() ? level : 0;
+      const int own = read_class(0, level, bits), usual = read_class(region, level, bits);
+      per_block[level].cold.add(share * bytes[level], {share * cold[own].disk_s, (region ? warm : cold)[usual].effort});
       per_block[level].warm.add(share * bytes[level], {share * warm[own].disk_s, warm[usual].effort});
     }
   }
@@ -49,8 +50,8 @@ ReadDemand read_demand(const RankedView& ranked_view, const ReadyTimestep& times
   ReadDemand demand(marks.size());
   Level large_levels = 0;
   while (large_levels < kCoarsest && may_be_large(geometry, 0, large_levels)) ++large_levels;
-  if (large_levels == 0) return demand;
-  const std::array per_block = reading_per_block(geometry, fleet, bits);
+  if (large_levels == 0 && timestep.facts->tree.is_uniform()) return demand;
+  const std::array per_block = reading_per_block(timestep.facts->tree, fleet, bits);
   for (size_t n = 1; n < marks.size(); ++n) {
     const Rank first = marks[n - 1].rank, count = marks[n].rank - first, samples = std::min(count, kSamplesPerMark);
     demand[n] = demand[n - 1];

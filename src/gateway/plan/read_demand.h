@@ -18,7 +18,7 @@ struct Reading {
 // By level, for the blocks up to each of the view's marks.
 using ReadDemand = std::vector<std::array<Reading, kLevels>>;
 
-// All zero for small blocks, which holders do not list.
+// All zero for the small blocks of a uniform dataset, which mostly come from regions.
 ReadDemand read_demand(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet,
                        int bits = kEveryBit);
 
