@@ -167,16 +167,6 @@ void add_effort_of_cut(const BlockTree& tree, const Cut& cut, const Listed& list
   }
 }
 
-// A block's parts then follow each other in the ranking, and get one level unless a cut falls among them.
-void score_parts_as_their_blocks(Ranking& blocks) {
-  for (auto first = blocks.begin(); first != blocks.end();) {
-    const auto end = std::find_if(first, blocks.end(), [&](const RankedBlock& row) { return row.id != first->id; });
-    double gain = 0, effort = 0;
-    for (auto row = first; row != end; ++row) gain += double{row->score} * row->effort[0], effort += row->effort[0];
-    for (; first != end; ++first) first->score = static_cast<float>(gain / effort);
-  }
-}
-
 // A stable radix sort, which takes a sixth of the time that spreadsort does here.
 Ranking sorted_by_score(const Ranking& blocks) {
   constexpr int kDigitBits = 11, kDigits = 1 << kDigitBits;
@@ -271,7 +261,6 @@ Ranking Ranker::rank(const View& asked, const std::stop_token& stop) const {
     blocks.back().is_on_edge = listing.projection(block.box.tier).is_on_edge(block.box);
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }
-  score_parts_as_their_blocks(blocks);
   return sorted_by_score(blocks);
 }
 
