@@ -50,6 +50,17 @@ Blocks under 128³ stay whole, since they have no cache of parts and are quick t
 
 A part has no summary of its own. It takes the eight patches of its block's map that it covers, and the survey corrects that where it has enough rays.
 
+The rival lets parts share their block's work, but keep its score and so its level. It is the commit "Let a block's parts share its work, and keep its level", which the next one reverts.
+We compared them with `dlvr simulate --block 256 --grid 4 --holders 48 --gateways 3 --slowdown 4:40 --users 16 --rate 4 --runs 4 --seed 71`.
+
+| ranking | headline for each seed, dB | mean | mean of the medians |
+|---|---|---|---|
+| whole blocks | 32.8, 35.6, 33.4, 35.9 | 34.4 | 44.9 |
+| parts with their block's score | 32.4, 36.9, 33.5, 36.3 | 34.8 | 46.1 |
+| parts with their own (chosen) | 33.7, 37.9, 35.0, 37.4 | 36.0 | 46.5 |
+
+The simulator has no cache of parts, so this is what ranking gains by itself. It also takes the ranking's estimates for the truth, which flatters the last row.
+
 ## What went wrong
 
 **Tiers disagreed about a ray in a face.** One of 480 random frames of random trees was off by 53 levels. Its camera lay on a leaf's face, give or take rounding, and a column of rays ran in that face.
