@@ -4,9 +4,7 @@
 
 namespace dlvr {
 
-constexpr double kCasterMargin = 0.3;
-// For the bits of voxels that are left unread.
-constexpr double kTileMargin = 0.08;
+constexpr double kCasterMargin = 0.38;
 // For layers that are skipped behind opaque ones, and for the gateway's own rounding.
 constexpr double kBlendingMargin = 0.03;
 
@@ -15,7 +13,7 @@ constexpr double kGainOfEnlarging = 1.5625;
 
 // Packing has the rest, for all of a ray's partial images together.
 constexpr double packing_margin(bool has_fewer_rays) {
-  return (has_fewer_rays ? 1 / kGainOfEnlarging : 1) - kCasterMargin - kTileMargin - kBlendingMargin;
+  return (has_fewer_rays ? 1 / kGainOfEnlarging : 1) - kCasterMargin - kBlendingMargin;
 }
 
 }  // namespace dlvr

@@ -279,7 +279,7 @@ struct Kind {
 
 // Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
 void check_random_frames(const Kind& kind) {
-  constexpr double kMostError = kCasterMargin + kTileMargin;
+  constexpr double kMostError = kCasterMargin;
   const uint64_t seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
   int64_t pixels = 0, unjudged = 0;
   for (int dataset = 0; dataset < 60; ++dataset) {

@@ -3,13 +3,14 @@
 
 #include <gtest/gtest.h>
 
-#include "common/view/margin.h"
 #include "common/volume/test_trees.h"
 #include "image/render/test_picture.h"
 #include "tools/source/refined_volume.h"
 
 namespace dlvr {
 namespace {
+
+constexpr double kMostError = 0.3;  // In 8-bit levels.
 
 // Every tier has waves a few voxels long, between -1 and 1.
 std::unique_ptr<LazyVolume> waves_on(const PlainTree& tree, double rate) {
@@ -118,12 +119,11 @@ void check_random_trees(const Kind& kind) {
       for (int n = 0; n < std::ssize(picture); ++n) {
         const auto [x, y] = place_of_ray(n, view);
         double error = pixel_error(reference, detail, x, y, picture[n]);
-        if (error > kCasterMargin)
-          error = std::min(error, error_from_nearest_side(reference, detail, x, y, picture[n]));
+        if (error > kMostError) error = std::min(error, error_from_nearest_side(reference, detail, x, y, picture[n]));
         worst = std::max(worst, error);
         tinted += picture[n].transmittance < 0.99;
       }
-      EXPECT_LE(worst, kCasterMargin) << "seed " << seed << ", frame " << frame << ", tier " << leaf.tier;
+      EXPECT_LE(worst, kMostError) << "seed " << seed << ", frame " << frame << ", tier " << leaf.tier;
     }
   }
   EXPECT_TRUE(tinted > 100 || GTEST_FLAG_GET(shuffle));
@@ -138,7 +138,7 @@ TEST(SceneStack, DrawsADeepLeafAsQuicklyAsTheSameBlockOfASmallVolume) {
     for (int64_t n = 0; n < voxels.box.count(); ++n) voxels.values.push_back(1 + 0.1F * voxels.box.at(n)[0]);
     const View view{
         64, 64, {{{50, 31, 23}}, {{8, 8, 8}}, {{0, 0, 1}}}, {Scale::linear, 16, {{1.2, {}, 0}, {2, {1, 1, 1}, 2}}}};
-    const Scene scene{leaf.places, {make_brick(tree.geometry(tier), std::move(voxels))}, {}, 300};
+    const Scene scene{leaf.places, {make_brick(tree.geometry(tier), voxels)}, {}, 300};
     Stripe stripe;
     return SceneStack(tree.geometry(), view, make_optics(view.transfer), {&leaf, 1}, {scene}).draw(4, false, stripe);
   };
