@@ -19,13 +19,22 @@ constexpr size_t kMostTiles = 1 << 15;
 
 // Tiles lie by their largest magnitude, falling, and those without data last. So a threshold selects one run.
 std::vector<uint16_t> order_of(std::span<const TileEntry> entries) {
-  std::vector<uint64_t> keys;
+  constexpr int kDigitBits = 8, kDigits = 4, kNumberBits = 16;
+  const auto digit_of = [](uint64_t key, int place) -> uint8_t { return key >> (kNumberBits + kDigitBits * place); };
+  std::vector<uint64_t> keys, sorted(entries.size());
   keys.reserve(entries.size());
+  std::array<std::array<uint32_t, 1 << kDigitBits>, kDigits> starts{};
   for (const auto& [range, bytes] : entries) {
     const float largest = range.low > range.high ? 0 : std::max(std::abs(range.low), std::abs(range.high));
-    keys.push_back(uint64_t{~std::bit_cast<uint32_t>(largest)} << 16 | keys.size());
+    keys.push_back(uint64_t{~std::bit_cast<uint32_t>(largest)} << kNumberBits | keys.size());
+    for (int place = 0; place < kDigits; ++place) ++starts[place][digit_of(keys.back(), place)];
   }
-  std::ranges::sort(keys);
+  // A radix sort. Comparing the keys took a third of the time to read a cold block.
+  for (int place = 0; place < kDigits; ++place) {
+    std::exclusive_scan(starts[place].begin(), starts[place].end(), starts[place].begin(), 0U);
+    for (const uint64_t key : keys) sorted[starts[place][digit_of(key, place)]++] = key;
+    keys.swap(sorted);
+  }
   return {keys.begin(), keys.end()};
 }
 
@@ -139,12 +148,14 @@ TileSelection TileIndex::all_of(const IndexBox& box) const {
 IndexBox TileIndex::crop_to(const TileSelection& selection) const {
   constexpr int kCropMargin = kStepReach + 1;
   IndexBox tiles{grid_.tiles().high, {}};
-  auto depth = selection.begin();
+  const int width = grid_.tiles().high[0];
   for (int z = 0; z < grid_.tiles().high[2]; ++z) {
     for (int y = 0; y < grid_.tiles().high[1]; ++y) {
-      for (int x = 0; x < grid_.tiles().high[0]; ++x) {
-        if (*depth++) tiles = enclosing(tiles, IndexBox::of({x, y, z}));
-      }
+      const uint8_t* row = &selection[grid_.tiles().offset({0, y, z})];
+      int first = 0, end = width;
+      while (first < end && row[first] == 0) ++first;
+      while (first < end && row[end - 1] == 0) --end;
+      if (first < end) tiles = enclosing(tiles, {{first, y, z}, {end, y + 1, z + 1}});
     }
   }
   if (tiles.size(0) <= 0) return {};
