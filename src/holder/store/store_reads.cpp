@@ -133,13 +133,17 @@ bool Store::read_pieces(const Place& place, File& file, Level level, std::span<c
   thread_local std::string run;
   std::string bytes;
   reserve_huge(bytes, dlvr::bytes_of(pieces));
-  for (auto rest = pieces; !rest.empty();) {
-    const auto some = first_run(rest);
+  std::vector<std::span<const TilePiece>> runs;
+  for (auto rest = pieces; !rest.empty(); rest = rest.subspan(runs.back().size())) runs.push_back(first_run(rest));
+  // The disk then has them all in flight, and need not wait for each call.
+  for (const auto some : std::span(runs).first(runs.size() > 1 ? runs.size() : 0))
+    file.prefetch(place.pack->offset_of(place.slot, level) + some.front().offset,
+                  end_of(some.back()) - some.front().offset);
+  for (const auto some : runs) {
     const size_t start = some.front().offset, size = end_of(some.back()) - start;
     run.resize(std::max(run.size(), size));
     if (!read_bytes(place, file, level, start, std::as_writable_bytes(std::span(run)).first(size))) return false;
     for (const TilePiece& piece : some) bytes.append(run, piece.offset - start, piece.size);
-    rest = rest.subspan(some.size());
   }
   return passes([&] { tiles.add(pieces, std::move(bytes)); });
 }
