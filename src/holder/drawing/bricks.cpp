@@ -45,6 +45,8 @@ Geometry geometry_of(const Job& job, const Fetch& fetch) {
   return BlockTree(job.subject->geometry).geometry(fetch.stored.tier);
 }
 
+size_t whole_bytes(const Fetch& fetch) { return fetch.brick_bytes / sizeof(float) * voxel_bytes(fetch.key.bits); }
+
 // With its cells, and a voxel more at each face of the volume.
 size_t room_for(const IndexBox& box, int bits) {
   const size_t voxels = size_t{1} * (box.size(0) + 2) * (box.size(1) + 2) * (box.size(2) + 2);
@@ -84,7 +86,7 @@ std::shared_ptr<const TileChooser> BrickReader::chooser_for(const Job& job, cons
 }
 
 bool BrickReader::is_worth_keeping(const Fetch& fetch) const {
-  return fetch.is_large() && cache_.wants_decoded(fetch.key, fetch.brick_bytes);
+  return fetch.is_large() && cache_.wants_decoded(fetch.key, std::max(whole_bytes(fetch), kLargeBrickBytes));
 }
 
 TileSelection BrickReader::choose(const Job& job, const Fetch& fetch, const TileIndex& index) {
@@ -115,14 +117,14 @@ void BrickReader::take_from_cache(const Job& job, const Fetch& fetch, Held& held
 }
 
 FetchState BrickReader::state_of(const Job& job, const Fetch& fetch, const Held& held) const {
-  if (held.brick) return {0, kWarmShare * fetch.brick_bytes};
+  if (held.brick) return {0, kWarmShare * whole_bytes(fetch)};
   const bool is_kept = is_worth_keeping(fetch);
   if (job.keeps_decoded && !is_kept) return {0};
   if (!held.tiles) return {std::nullopt, 0, is_kept};
   const TileSet& tiles = *held.tiles;
   const bool is_through = covers(tiles.depths(), held.wanted) && !job.keeps_decoded;
   return {is_through ? 0 : std::max<size_t>(bytes_of(tiles.lacking(held.wanted)), 1),
-          1.0 * sizeof(float) * tiles.index().crop_to(held.wanted).count(), is_kept};
+          1.0 * voxel_bytes(fetch.key.bits) * tiles.index().crop_to(held.wanted).count(), is_kept};
 }
 
 FetchState BrickReader::look_up(const Job& job, Fetch& fetch) {

@@ -18,7 +18,7 @@ using Requester = uint64_t;
 
 struct FetchState {
   std::optional<size_t> bytes_left;  // Of the tiles that are still to be read. Unknown until the brick's index is.
-  double decoded_bytes = 0;          // The floats that it will take to make the brick ready.
+  double decoded_bytes = 0;          // The voxels that it will take to make the brick ready.
   bool is_worth_keeping = false;     // It is large, and should be kept decoded but is not yet.
 
   bool is_loaded() const { return bytes_left == 0; }
