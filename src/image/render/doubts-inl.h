@@ -98,6 +98,21 @@ HWY_NOINLINE inline bool is_in_doubt(const Site& site, const Cliffs& cliffs, con
   return without_data > 0 ? without_data < cells.count() : cliffs.lie_within(low, high);
 }
 
+// Whether no sample of a station is within `reach` of a plane of voxel centres.
+template <int kPackets>
+inline bool keeps_off_planes(const Crossing* beam, const typename Batch<kPackets>::Samples& samples,
+                             const Offsets& reach) {
+  Floats nearest[3] = {splat(1), splat(1), splat(1)};
+  unrolled<kPackets>([&](int packet) {
+    const Position position = position_of<kPackets>(beam, samples, packet);
+    unrolled<3>([&](int axis) {
+      nearest[axis] = min_skipping_nan(hn::Abs(position.along[axis] - hn::Round(position.along[axis])), nearest[axis]);
+    });
+  });
+  const auto past_reach = [&](int axis) { return nearest[axis] - splat(reach[axis]); };
+  return hn::AllFalse(kFloats, fold<3>(past_reach, Least()) < hn::Zero(kFloats));
+}
+
 // Appends their places in the stripe's quads. `first_packet` is that of the route's first beam.
 template <int kPackets>
 DLVR_PASS void list_doubtful_rays(const Sampling sampling, const Site& site, const Cliffs& cliffs, const Offsets reach,
@@ -106,6 +121,7 @@ DLVR_PASS void list_doubtful_rays(const Sampling sampling, const Site& site, con
   const Floats eye_time = splat(sampling.pins.starts_at_eye ? 0 : -1);
   for (int64_t station = 0; station < sampling.stations.count; ++station) {
     const int64_t first = sampling.stations[station].beam() * kPackets;
+    if (HWY_LIKELY(keeps_off_planes<kPackets>(sampling.crossings + first, batch[station], reach))) continue;
     const Pins* pins = sampling.stations[station].bits & Route::kAtRim ? &sampling.pins : nullptr;
     for (int packet = 0; packet < kPackets; ++packet) {
       const Position position = position_of<kPackets>(sampling.crossings + first, batch[station], packet);
