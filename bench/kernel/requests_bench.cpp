@@ -4,6 +4,7 @@
 #include <hwy/targets.h>
 
 #include <fstream>
+#include <set>
 
 #include "common/base/machine.h"
 #include "common/base/parallel.h"
@@ -40,7 +41,7 @@ struct CodedVolume {
 
 double cpu_ms() { return 1000 * to_seconds(cpu_time(CLOCK_THREAD_CPUTIME_ID)); }
 
-// Each block is a scene of its own, as large ones are.
+// Each block is a scene of its own, as large ones are. One that is ranked in parts is drawn whole.
 std::string costs_of(const CodedVolume& volume, View view, const Ranking& ranking, Level level, RayGrid grid,
                      int bits) {
   const Geometry& geometry = volume.geometry;
@@ -51,8 +52,10 @@ std::string costs_of(const CodedVolume& volume, View view, const Ranking& rankin
   double decoding_ms = 0, drawing_ms = 0, redrawing_ms = 0, forecast = 0;
   Work work;
   Stripe stripe;
+  std::set<BlockId> drawn_blocks;
   for (const RankedBlock& block : ranking) {
     forecast += model.estimate(block, grid).effort[level];
+    if (!drawn_blocks.insert(block.id).second) continue;
     const IndexBox place = IndexBox::of(geometry.block_at(block.id));
     const TileSet& tiles = volume.tiles[block.id][level];
     const double began = cpu_ms();
