@@ -70,7 +70,7 @@ In a run without the kills, a frame asked for at the start came in time, at leve
 
 A summary has 16 bands of values with their shares, and how often cells straddle each band's edge. That gives how far a ray stays within one step of the rounding, and so how long each error lasts.
 
-`bits_bench FIELD --side 256 --image 128`, at 4 bits unless stated. Cells are expected / drawn, in dB, for four views. The four constants were fitted on these same fields.
+`bits_bench FIELD --side 256 --image 128`, at 4 bits unless stated. Cells are expected / drawn, in dB, for four views. The constants were fitted on these same fields.
 
 | field, transfer | each value by itself | averaged over what a step passes (kept) |
 |---|---|---|
@@ -84,7 +84,9 @@ A summary has 16 bands of values with their shares, and how often cells straddle
 The first version forgot that a step is pre-integrated, which blunts a layer that is thinner than a voxel. It also dimmed a floor's fog by the dense things in its block, though the fog lies in front of them.
 A floor is found from the summary's knee: if a sixteenth of the voxels lie at the block's least value, its first band is that narrow.
 
-Two fields were added after the fit. Shells that are five times as thin gave 31–36 / 32–36. The logarithm of the supernova gave 43–48 / 39–42, so the estimate can be 9 dB too hopeful. It is about 10 dB too gloomy for the jet, which costs two or three bits.
+Two fields were added after the fit. Shells that are five times as thin gave 31–36 / 32–36. The logarithm of the supernova gave 43–48 / 39–42, so the estimate was too hopeful. In close views on a cluster it seemed worse still: a layer that is next to nothing of its block can fill the picture.
+So the estimate is now at least what the thinnest layer in the blocks' range would lose in such a view, which goes by the square of a step over the layer's width. That gives 35 for the logarithm, and hardly changes the others.
+The estimate is about 10 dB too gloomy for the jet, which costs two or three bits.
 Measuring the error on a picture would need two pictures that differ only in their bits, and was not built.
 
 ## Choosing
@@ -117,4 +119,5 @@ Other fields had 512³ voxels on nine holders, with disks of 10 MB/s, 5 MB of ca
 | only shells, five times as thin | 13.4 / 15.8 | 14.2 / 29.0 | 4 |
 | log-normal noise with Kolmogorov's spectrum | 16.4 / 27.4 | 31.6 / 44.4 | 4 |
 
-Only one reaches 38 dB. The thin shells kept the processors busy and left the disks idle. The noise fills every tile, so its disks were three quarters busy. The signed field's worst frames took 4 bits where 6 were due.
+Only one reached 38 dB. The thin shells kept the processors busy and left the disks idle. The noise fills every tile, so its disks were three quarters busy. The signed field's worst frames took 4 bits where 6 were due.
+These runs came before the bound for thin layers. A later build had 38.1 dB for that field, and 40.8 with both the bound and bricks of half-words, when none of its eight worst frames was of shells with 4 bits.

@@ -92,7 +92,7 @@ std::shared_ptr<const Brick> join_bricks(const LoadedVolume& volume, const Index
     const std::span floats(reinterpret_cast<const float*>(part.data()), part.box.count());
     copy_overlap(part.box, floats, joined.box, joined.values);
   }
-  return make_brick(volume.geometry, std::move(joined));
+  return make_brick(volume.geometry, joined);
 }
 
 }  // namespace
@@ -105,7 +105,7 @@ LoadedVolume::LoadedVolume(const VolumeSource& source, int block, int threads)
     const auto start = std::chrono::steady_clock::now();
     summaries[id] = summarize(geometry, id, levels);
     total_ms += std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start).count();
-    for (Level level = 0; level < kLevels; ++level) bricks[id][level] = make_brick(geometry, std::move(levels[level]));
+    for (Level level = 0; level < kLevels; ++level) bricks[id][level] = make_brick(geometry, levels[level]);
   });
   summarize_ms = total_ms / summaries.size();
 }

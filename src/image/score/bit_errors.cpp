@@ -2,6 +2,7 @@
 
 #include <map>
 #include <numbers>
+#include <optional>
 
 #include "image/score/errors.h"
 #include "image/score/projection.h"
@@ -15,7 +16,9 @@ constexpr int kBlocksSampled = 48, kValuesPerBand = 4;
 constexpr double kWeightOfNoise = 0.5, kWeightOfBias = 0.2;
 constexpr double kVoxelsAveraged = 2;  // By a step and the interpolation at its ends.
 constexpr double kLeastRunVoxels = 1;  // Interpolation carries one voxel's error this far.
-constexpr float kLightBehind = 0.3F;   // What a change in opacity hides or shows, where nothing better is known.
+// For a layer that is one step wide. Thinner ones lose more, up to a point.
+constexpr double kErrorOfLayer = 6, kMostSquaredSteps = 4;
+constexpr float kLightBehind = 0.3F;  // What a change in opacity hides or shows, where nothing better is known.
 
 // A ray crosses a surface once for this many voxels that it travels in the cells that hold the surface.
 constexpr double kVoxelsPerCrossing = 3 * kVoxelsPerCell;
@@ -68,6 +71,37 @@ std::vector<std::pair<BlockId, double>> sample_of(const Ranking& ranking) {
   return sample;
 }
 
+double step_at(double size, int bits) { return std::ldexp(size, -bits) + 1e-37; }
+
+// Where the opacity has fallen to half of this point's, going one way. Nothing if it rises above that point's first.
+std::optional<double> half_way_down(const std::vector<TransferPoint>& points, ptrdiff_t peak, int way) {
+  const double top = points[peak].opacity;
+  for (ptrdiff_t n = peak + way; n >= 0 && n < std::ssize(points) && points[n].opacity <= top; n += way) {
+    const TransferPoint &inner = points[n - way], &outer = points[n];
+    if (outer.opacity <= top / 2)
+      return std::lerp(inner.value, outer.value, (inner.opacity - top / 2) / (inner.opacity - outer.opacity));
+  }
+  return std::nullopt;
+}
+
+// A layer that is next to nothing of its block can fill a close view, which no summary tells. So this is what the
+// thinnest layer between these values would lose if it did.
+BitErrors errors_of_layers(const Transfer& transfer, double least, double most) {
+  BitErrors errors{};
+  const std::vector<TransferPoint>& points = transfer.points;
+  for (ptrdiff_t peak = 1; peak + 1 < std::ssize(points); ++peak) {
+    const auto& [value, colour, opacity] = points[peak];
+    if (opacity <= points[peak - 1].opacity || opacity < points[peak + 1].opacity) continue;
+    const std::optional<double> low = half_way_down(points, peak, -1), high = half_way_down(points, peak, 1);
+    if (!low || !high || *high < least || *low > most) continue;
+    for (int n = 0; n + 1 < kSections; ++n) {
+      const double step = step_at(std::exp2(std::logb(value)), kSectionBits[n]);
+      errors[n] = std::max(errors[n], kErrorOfLayer * std::min(std::pow(step / (*high - *low), 2), kMostSquaredSteps));
+    }
+  }
+  return errors;
+}
+
 class BlockJudge {
  public:
   BlockJudge(const Geometry& geometry, const View& view, double blocks_deep)
@@ -96,8 +130,6 @@ class BlockJudge {
   }
 
  private:
-  static double step_at(double size, int bits) { return std::ldexp(size, -bits) + 1e-37; }
-
   Float4 light(double value) const { return light_at(view_.transfer, value, block_length_); }
 
   // A ray's step averages the transfer function over the values that it passes, which blunts thin layers.
@@ -151,15 +183,18 @@ BitErrors estimate_bit_errors(const BlockTree& tree, std::span<const Summary> su
   if (ranking.empty() || sections_for(fewest) == kSections) return only_every_bit();
   std::map<int, BlockJudge> judges;  // By tier.
   BitErrors errors{};
+  float least = INFINITY, most = -INFINITY;
   for (const auto& [block, weight] : sample_of(ranking)) {
     const int tier = tree.leaf(block).tier;
     BlockJudge& judge = judges.try_emplace(tier, tree.geometry(tier), view, std::cbrt(ranking.size())).first->second;
     const BitErrors own = judge.errors_of(summaries[block]);
     for (int n = 0; n < kSections; ++n) errors[n] += weight * own[n];
+    least = std::min(least, summaries[block].min), most = std::max(most, summaries[block].max);
   }
+  const BitErrors of_layers = errors_of_layers(view.transfer, least, most);
   for (int n = kSections - 2; n >= 0; --n) {
     const bool is_allowed = kSectionBits[n] >= fewest && !std::isnan(errors[n]);
-    errors[n] = is_allowed ? std::max(errors[n], errors[n + 1]) : HUGE_VAL;
+    errors[n] = is_allowed ? std::max({errors[n], of_layers[n], errors[n + 1]}) : HUGE_VAL;
   }
   return errors;
 }

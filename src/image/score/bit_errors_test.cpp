@@ -45,6 +45,20 @@ TEST(BitErrors, RuleOutAllRoundingOfSurfaces) {
   EXPECT_EQ(errors_of(view, ramp), only_every_bit());
 }
 
+TEST(BitErrors, AllowForAThinLayerHoweverLittleOfItsBlockItIs) {
+  const auto speck = [](int x, int y, int z) { return x == 8 && y == 8 && z == 8 ? 5 : ramp(x, y, z); };
+  const auto with_layer_at = [&](double value) {
+    View view = view_of(0, 2);
+    view.transfer.points.back().opacity = 0.1;
+    view.transfer.points.insert(view.transfer.points.end(),
+                                {{value - 0.1, {}, 0}, {value, {1, 1, 1}, 9}, {value + 0.1}});
+    return errors_of(view, speck);
+  };
+  EXPECT_GT(with_layer_at(4.5)[0], 10);
+  EXPECT_LT(with_layer_at(4.5)[2], 0.1);
+  EXPECT_LT(with_layer_at(6)[0], 1);
+}
+
 // With 4 bits, 1 becomes 1.03, and 1.06 does too.
 TEST(BitErrors, SeeThatAClearMediumWouldTurnIntoFog) {
   const auto in_medium = [](float medium) {
