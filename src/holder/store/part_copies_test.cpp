@@ -130,8 +130,10 @@ TEST(BitSearch, EndsAtTheMostBitsThatFit) {
   // With `shared` leading bits that cost nothing.
   const auto tries = [](int shared, uint64_t allowed) {
     std::vector<int> fitting;
-    for (BitSearch search; const int bits = search.next();)
+    for (BitSearch search; search.next() > 0;) {
+      const int bits = search.next();
       fitting.push_back(search.note(std::max(bits - shared, 0) + 1, allowed) ? bits : -bits);
+    }
     return fitting;
   };
   EXPECT_THAT(tries(0, 8), ElementsAre(6));
