@@ -144,8 +144,10 @@ Async<> convert_old_packs(StorageWorkers& workers, NewBlockRoom& memory) {
       // Only a pack that has been coded anew shows whether it fits.
       if (is_full) co_await sleep_for(kRetryAfter);
     }
+    if (workers.store.old_items().empty()) break;
     co_await sleep_for(kRetryAfter);
   }
+  spdlog::info("all packs are converted");
 }
 
 Async<> update_listing_forever(StorageWorkers& workers) {
