@@ -37,8 +37,11 @@ void* PagePool::take(size_t bytes) {
   if (best == spares_.end() || best->second < bytes) {
     // One that ends where the untouched addresses begin can grow.
     best = std::ranges::find(spares_, untouched_, [](const auto& spare) { return spare.first + spare.second; });
-    if (best == spares_.end() || std::cmp_greater(bytes - best->second, end_of_untouched_ - untouched_))
+    if (best == spares_.end() || std::cmp_greater(bytes - best->second, end_of_untouched_ - untouched_)) {
+      // Pieces that are too small make way, so the process hardly grows past what it has had in use at once.
+      drop_spares_over(std::max(spare_bytes_ - std::min(bytes, spare_bytes_), kUsualSpareBytes));
       return take_fresh(bytes);
+    }
     take_fresh(bytes - best->second);
   }
   const auto [start, size] = *best;

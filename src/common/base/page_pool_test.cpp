@@ -34,6 +34,17 @@ TEST(PagePool, KeepsNoMoreThanItsLimit) {
   EXPECT_FALSE(pool.stock_up(kMb));
 }
 
+TEST(PagePool, ManyPiecesThatAreTooSmallMakeWayForFreshPages) {
+  PagePool pool(600 * kMb);
+  std::vector<void*> pieces(40);
+  for (void*& piece : pieces) piece = pool.take(16 * kMb);
+  for (size_t n = 0; n < pieces.size(); n += 2) pool.give(pieces[n], 16 * kMb);
+  EXPECT_EQ(pool.spare_bytes(), 320 * kMb);
+  pool.give(pool.take(100 * kMb), 100 * kMb);
+  EXPECT_EQ(pool.spare_bytes(), 320 * kMb);
+  for (size_t n = 1; n < pieces.size(); n += 2) pool.give(pieces[n], 16 * kMb);
+}
+
 TEST(PagePool, AStockServesOneLargeBuffer) {
   PagePool pool(64 * kMb);
   int steps = 0;
