@@ -8,10 +8,8 @@ namespace {
 using testing::ElementsAre;
 
 // From above, with rays at x and y of 16, 48, 80 and 112.
-const Subject kSubject{{},
-                       {{128, 128, 128}, 64},
-                       {4, 4, {{{64, 64, 300}}, {{64, 64, 0}}, {{0, 1, 0}}, Lens::orthographic, 128}},
-                       77};
+const Subject kSubject{
+    {}, {{128, 128, 128}, 64}, {4, 4, {{{64, 64, 300}}, {{64, 64, 0}}, {{0, 1, 0}}, Lens::orthographic, 128}}, 77};
 
 Task task_of(std::vector<TreeRange> scenes, std::vector<Level> levels) {
   const size_t drawn = levels.size() - std::ranges::count(levels, kMissing);
