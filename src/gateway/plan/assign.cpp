@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "common/base/hash.h"
+#include "common/protocol/drawn_bytes.h"
 #include "common/protocol/frame.h"
 #include "common/protocol/task_blocks.h"
 #include "common/volume/effort.h"
@@ -16,8 +17,12 @@
 namespace dlvr {
 namespace {
 
-// Urgent work counts this share of the queue that it would pass.
-constexpr double kCourtesy = 0.3;
+// A holder's price is its usual wait, which shows how much work others have for it. Work that has a choice counts that
+// so many times, and leaves the holder to work that has none. Urgent work counts it less, and by chance up to the
+// second share more, so that gateways do not all choose alike. It also counts a share of the queue that it passes.
+constexpr double kPriceWeight = 2, kUrgentPriceWeight = 0.2, kUrgentPriceScatter = 0.3, kCourtesy = 0.1;
+// A further task in an order costs far less than another order, which a busy fleet counts as so many grains.
+constexpr double kGrainsPerOrder = 3;
 // What a holder cannot put down for urgent work, which therefore prefers fast holders.
 constexpr double kEffortUnderWay = 300'000;
 // Gateways see the same reports, so each misjudges speeds by up to this, differently.
@@ -50,6 +55,14 @@ double share_met(const RankedView& ranked_view, const PieceEstimate& estimate, i
     met += std::min(kFacesAroundOutline * pixels_across * pixels_across * ray_share(estimate.cuts.grid), 1.0);
   }
   return met / samples;
+}
+
+// In the seconds that a task would rather wait than go to this holder. `chance` is from 0 to 1.
+double price_of(const HolderModel& holder, bool is_urgent, bool is_contended, double chance, Time now) {
+  const double usual_s = is_contended ? holder.usual_wait_s[kHolders] : 0;
+  if (!is_urgent) return kPriceWeight * usual_s;
+  return kUrgentPriceWeight * usual_s + chance * (kScatterSeconds + kUrgentPriceScatter * usual_s) +
+         kCourtesy * holder.processor.wait_s(Priority::normal, now) + kEffortUnderWay / holder.speed;
 }
 
 // One large brick, or all the small ones of a class.
@@ -293,25 +306,30 @@ Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, const Drawer
   const Level region = by.region;
   const int bits = estimate.cuts.bits;
   Bricks bricks;
-  const auto add = [&](const TreeBox& box, Level level, int count) {
+  const auto add = [&](const TreeBox& box, Level level, int count, double drawn_bytes) {
     BrickKey key = brick_around(facts.key, facts.tree, box, region, level);
     if (by.from_parts) key.part = part_of(box);
     const double bytes = brick_bytes(facts.tree, by.from_parts ? box : facts.tree.region_around(box, region), level);
     const auto tag = bytes >= kLargeBrickBytes ? std::optional(tag_of(key)) : std::nullopt;
-    const double read_bytes = read_share(bits) * (region || !box.is_part() || by.from_parts ? bytes : bytes / 8);
+    const double read_bytes = read_share(bits) * costed_bytes(bytes, drawn_bytes);
     bricks.needs.emplace_back(tag, read_class(region, level, bits), count, count * read_bytes);
   };
-  if (!region && may_be_large(facts.geometry, region, estimate.finest)) {
-    for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece))
-      add(entry, estimate.cuts.level(entry.rank), 1);
-    return bricks;
+  const auto entries = ranked_view_.entries(estimate.piece);
+  std::array<double, kLevels> drawn{};
+  if (may_be_large(facts.geometry, region, estimate.finest)) {
+    for (const RankedView::Entry& entry : entries) {
+      const Level level = estimate.cuts.level(entry.rank);
+      const double bytes = drawn_bytes_of(facts.geometry, entry, level);
+      drawn[level] += bytes;
+      if (!region) add(entry, level, 1, bytes);
+    }
+    if (!region) return bricks;
   }
   for (Level level = 0; level < kLevels; ++level) {
     if (!estimate.counts[level]) continue;
     const double met =
         level == kCoarsest && !facts.tree.is_uniform() ? share_met(ranked_view_, estimate, facts.geometry.block) : 1;
-    add(ranked_view_.entries(estimate.piece).front(), level,
-        region ? 1 : static_cast<int>(std::ceil(met * estimate.counts[level])));
+    add(entries.front(), level, region ? 1 : static_cast<int>(std::ceil(met * estimate.counts[level])), drawn[level]);
   }
   return bricks;
 }
@@ -319,7 +337,8 @@ Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, const Drawer
 Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const std::vector<Drawer>& candidates,
                         Priority priority, Time now) const {
   const bool is_urgent = priority == Priority::urgent;
-  const double grain_s = is_urgent || !fleet_.prices.is_contended() ? kUrgentGrainSeconds : kGrainSeconds;
+  const bool is_contended = fleet_.prices.is_contended(), is_hasty = is_urgent || !is_contended;
+  const double grain_s = is_hasty ? kUrgentGrainSeconds : kGrainSeconds;
   const double whole_effort = effort(estimate), whole_bytes = bytes(estimate);
   PerCandidate<Offer> offers;
   offers.reserve(candidates.size());
@@ -332,13 +351,10 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
   };
   for (const Drawer& candidate : candidates) {
     const HolderModel& holder = holders_[candidate.holder];
-    // Urgent work passes the queue, but should not push out work that only this holder can do.
-    const double passed_s = is_urgent ? holder.processor.wait_s(Priority::normal, now) : 0;
-    // A further task in an order costs far less than another order.
-    const double joining_s = holder.last_booked == now ? 0 : grain_s;
     const double chance = static_cast<double>(scramble(seed_ + candidate.holder) % 1024) / 1024;
-    const double reluctance_s = to_seconds(holder.round_trip) / 2 + kCourtesy * passed_s + joining_s +
-                                (is_urgent ? kEffortUnderWay / holder.speed + kScatterSeconds * chance : 0) +
+    const double joining_s = holder.last_booked == now ? 0 : grain_s * (is_hasty ? 1 : kGrainsPerOrder);
+    const double reluctance_s = to_seconds(holder.round_trip) / 2 + joining_s +
+                                price_of(holder, is_urgent, is_contended, chance, now) +
                                 (is_well(candidate.holder) ? 0 : kMaxLimitMs / 1e3);
     Offer& offer = offers.emplace_back(Offer{.by = candidate,
                                              .wait_s = holder.processor.wait_s(priority, now),
@@ -347,7 +363,7 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
                                              .link_wait_s = holder.link.wait_s(priority, now),
                                              .whole_link_s = whole_bytes * holder.link_s_per_byte,
                                              .reluctance_s = reluctance_s,
-                                             .bias = 1 + kJitter * chance});
+                                             .bias = (1 + kJitter * chance) * (is_hasty ? 1 : holder.stretch())});
     offer.add_reading(bricks_for(candidate), holder, priority, now);
     wholes_per_s += 1 / std::max(offer.whole_s, offer.whole_link_s);
   }
@@ -391,7 +407,7 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
     const HolderModel& holder = holders_[offer.by.holder];
     Share share = offer.accept(bricks_for(offer.by), holder);
     const double ends_s = std::min(offer.ends_with(0), 1e4);
-    share.finish = now + holder.round_trip + from_seconds(is_urgent ? ends_s : fleet_.stretch() * ends_s);
+    share.finish = now + holder.round_trip + from_seconds(is_urgent ? ends_s : holder.stretch() * ends_s);
     sharing.finish = std::max(sharing.finish, share.finish);
     sharing.soonest = std::max(sharing.soonest, now + holder.round_trip + from_seconds(ends_s));
     sharing.demand[kHolders] += share.seconds * holder.speed / capacity_;

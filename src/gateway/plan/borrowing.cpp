@@ -75,7 +75,9 @@ class Team {
 
  private:
   void find_lenders_and_candidates();
-  double stretch() const { return at_home_.priority == Priority::urgent ? 1 : of_.fleet.stretch(); }
+  double stretch(const HolderModel& holder) const {
+    return at_home_.priority == Priority::urgent ? 1 : holder.stretch();
+  }
   double whole_s_of(const HolderModel& holder) const {
     return std::max(of_.effort / holder.speed, of_.bytes * holder.link_s_per_byte);
   }
@@ -101,7 +103,8 @@ class Team {
 Team::Team(const BorrowingCase& of, const Sharing& at_home, Time now) : of_(of), at_home_(at_home), now_(now) {
   for (const Share& share : at_home.shares) {
     const HolderModel& holder = of.holders[share.by.holder];
-    const double end_s = to_seconds(share.finish - now - holder.round_trip) / stretch(), whole_s = whole_s_of(holder);
+    const double end_s = to_seconds(share.finish - now - holder.round_trip) / stretch(holder),
+                 whole_s = whole_s_of(holder);
     const double set_up_s = std::max(share.seconds - share.part * of.effort / holder.speed, 0.0);
     workers_.push_back({share, whole_s, std::max(end_s - share.part * whole_s, 0.0), set_up_s});
     stripes_ |= share.stripes;
@@ -294,7 +297,7 @@ Sharing Team::sharing() const {
     const double end_s = std::min(worker.start_s + share.part * worker.whole_s, 1e4);
     share.seconds = worker.set_up_s + share.part * of_.effort / holder.speed;
     share.link_seconds = share.part * of_.bytes * holder.link_s_per_byte;
-    share.finish = now_ + holder.round_trip + from_seconds(stretch() * end_s);
+    share.finish = now_ + holder.round_trip + from_seconds(stretch(holder) * end_s);
     sharing.finish = std::max(sharing.finish, share.finish);
     sharing.soonest = std::max(sharing.soonest, now_ + holder.round_trip + from_seconds(end_s));
     if (worker.lender >= 0) {

@@ -65,6 +65,36 @@ TEST_F(ColdBricksTest, ALargeRegionIsDrawnWholeOnlyIfItIsWarm) {
   EXPECT_EQ(cover_all(ranked_view, 2).assignments.size(), 1);
 }
 
+TEST_F(ColdBricksTest, AnEighthOfARegionTakesLittleMoreThanAnEighthOfTheReading) {
+  const RankedView ranked_view = test_ranked_view(timestep);
+  const Assigner assigner(ranked_view, timestep, fleet, fleet.holders(), 1);
+  const auto reading_s = [&](const Piece& piece) {
+    const PieceEstimate estimate = assigner.estimate(piece, Cuts::all_at(2));
+    return assigner.share(estimate, estimate.stripes, {{4, 2}}, Priority::normal, kTestStart).shares.at(0).disk_seconds;
+  };
+  EXPECT_NEAR(reading_s(ranked_view.split(ranked_view.whole()).front()) / reading_s(ranked_view.whole()), 0.16, 0.035);
+}
+
+TEST_F(ColdBricksTest, WorkThatHasAChoiceLeavesHoldersThatAreUsuallyWantedOrBusyWithSketches) {
+  const RankedView ranked_view = test_ranked_view(timestep, 1);
+  const Assigner assigner(ranked_view, timestep, fleet, fleet.holders(), 1);
+  const PieceEstimate estimate = assigner.estimate(ranked_view.whole(), Cuts::all_at(0));
+  const auto chosen = [&](Priority priority) {
+    return assigner.share(estimate, estimate.stripes, {{0}, {1}}, priority, kTestStart).shares.at(0).by.holder;
+  };
+  fleet.prices.note_arrival({1});
+  for (const HolderId dear : {0, 1}) {
+    HolderModel& holder = fleet.holders()[dear];
+    holder.usual_wait_s[kHolders] = 0.3;
+    EXPECT_NE(chosen(Priority::normal), dear);
+    EXPECT_NE(chosen(Priority::urgent), dear);
+    holder.usual_wait_s = {};
+    holder.urgent_share = 0.5;
+    EXPECT_NE(chosen(Priority::normal), dear);
+    holder.urgent_share = 0;
+  }
+}
+
 TEST_F(ColdBricksTest, WithNoTimeForTheDisksAPassBuysWhatIsInMemory) {
   const RankedView ranked_view = test_ranked_view(timestep, 1);
   const Planner planner(ranked_view, timestep, fleet);

@@ -174,6 +174,7 @@ void FleetModel::sample(const Overdue& overdue, const Overdue& of_sketches, Time
     for (const Resource shared : {kHolders, kDisks})
       holder.usual_wait_s[shared] = std::lerp(waits[shared], holder.usual_wait_s[shared], kept);
     const bool is_busy = holder.processor.wait_s(Priority::urgent, now) + holder.disk.wait_s(Priority::urgent, now) > 0;
+    holder.urgent_share = std::lerp(is_busy ? 1.0 : 0.0, holder.urgent_share, kept);
     if (holder.standing == Standing::well && is_busy) urgent += holder.speed;
   }
   urgent_share_ = std::lerp(urgent / capacity(), urgent_share_, std::exp(-to_seconds(elapsed) / kLongestWaitSeconds));

@@ -45,6 +45,7 @@ struct HolderModel {
   Duration round_trip{};
   Backlog processor, disk, link;
   std::array<double, 2> usual_wait_s{};  // Of the last few seconds, by kHolders and kDisks.
+  double urgent_share = 0;               // Of those seconds: the time in which it had urgent work.
   Time last_booked, last_heard;
   Time unconfirmed_from = Time::max();  // It has not said that it has what was booked then or later.
   bool is_silent = false;               // Its orders have left, and it has sent nothing for kTellingSilence.
@@ -53,6 +54,8 @@ struct HolderModel {
 
   // Whether its last report took the place of all bookings.
   bool has_reported_orders() const;
+  // By how much the urgent work that comes later will prolong its other work.
+  double stretch() const { return 1 / (1 - 0.9 * urgent_share); }
   bool has_style(Style style) const { return std::ranges::count(styles, style) > 0; }
   void note_style(Style style) {
     if (!has_style(style)) *std::shift_left(styles.begin(), styles.end(), 1) = style;
@@ -111,8 +114,7 @@ class FleetModel {
   Seconds backlog(Priority priority, Time now) const;
   // The part of the holders' backlog that is work. What a starved holder waits for is its owner.
   double queued_s(Priority priority, Time now) const;
-  // By how much the urgent work that comes later will prolong other work, judged by its share of the recent past.
-  double stretch() const { return 1 / (1 - 0.9 * urgent_share_); }
+  // Of the fleet's speed, that which has lately had urgent work.
   double urgent_share() const { return urgent_share_; }
   // What a pass with so many seconds pays, and has room for. One that `is_extra` is beyond its user's share.
   Tariff tariff(Priority priority, double time_s, double all_s, bool is_extra, Time now) const;

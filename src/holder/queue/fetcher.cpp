@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/protocol/drawn_bytes.h"
+
 namespace dlvr {
 namespace {
 
@@ -21,10 +23,9 @@ constexpr size_t kMostUsedPrefetches = 32, kMostJobsAhead = 1024;
 
 int class_of(const Fetch& fetch) { return read_class(fetch.key.region, fetch.key.level, fetch.key.bits); }
 
-// What ReadCost counts in. Of a block, only the parts that are drawn count.
+// What ReadCost counts in.
 double weighted_bytes(const Fetch& fetch) {
-  const bool is_some_parts = !fetch.key.region && !fetch.stored.is_part() && fetch.drawn.is_of_parts();
-  return read_share(fetch.key.bits) * fetch.brick_bytes * (is_some_parts ? fetch.drawn.places.count() / 8.0 : 1);
+  return read_share(fetch.key.bits) * costed_bytes(fetch.brick_bytes, fetch.drawn_bytes);
 }
 
 }  // namespace

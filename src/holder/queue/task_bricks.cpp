@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "common/protocol/drawn_bytes.h"
 #include "common/view/ray_sieve.h"
 
 namespace dlvr {
@@ -62,9 +63,13 @@ TaskBricks bricks_of(const Subject& subject, const Task& task) {
     } else {
       use = add(block);
     }
+    if (use != TaskBricks::kNone) uses[use].drawn_bytes += drawn_bytes_of(subject.geometry, block.box, block.level);
     ++drawn;
   });
-  for (size_t n = 0; n < colours.size(); ++n) colours[n].drawn = uses[n].drawn;
+  for (size_t n = 0; n < colours.size(); ++n) {
+    colours[n].drawn = uses[n].drawn;
+    colours[n].drawn_bytes = uses[n].drawn_bytes;
+  }
   uses.insert(uses.end(), colours.begin(), colours.end());
   return bricks;
 }

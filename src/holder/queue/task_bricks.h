@@ -12,6 +12,7 @@ struct BrickUse {
   TreeBox stored;   // The block, region or part that it covers.
   TreeRange drawn;  // Tight around the blocks or parts that are drawn from it.
   bool is_of_colours = false;
+  double drawn_bytes = 0;  // Of those blocks or parts, by drawn_bytes_of.
 };
 
 struct TaskBricks {

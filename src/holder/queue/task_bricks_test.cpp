@@ -28,6 +28,7 @@ TEST(TaskBricks, ABlocksPartsAtOneLevelShareABrickAndWantOnlyTheirOwnTiles) {
   EXPECT_EQ(bricks.uses[0].stored, TreeBox::block({1, 0, 0}));
   EXPECT_EQ(bricks.uses[0].drawn, (TreeRange{{{2, 0, 0}, {3, 2, 1}}, 1}));
   EXPECT_EQ(bricks.uses[1].drawn, TreeRange::of(parts.box_at({3, 0, 0})));
+  EXPECT_EQ(bricks.uses[0].drawn_bytes, 2 * sizeof(float) * 32 * 32 * 32);
 }
 
 TEST(TaskBricks, ARegionServesWholeBlocksAndPartsFromOneBrick) {
