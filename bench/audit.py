@@ -116,6 +116,14 @@ SCENARIOS = {
         also=[close.fail_loans, close.remake],
         volume=("--shape", 256, "--block", 128),
     ),
+    "parts": Scenario(
+        "--slowdown 6:30",
+        Traffic(3, 1, (1000, 2000, 4000), ((512, 512), (700, 413))),
+        faults="pause kill wipe cut slow",
+        most_out=4,
+        pixels=128,
+        volume=("--shape", "250,200,180", "--block", 128),
+    ),
     "hot": Scenario("--slowdown 1:2", Traffic(0, 0), also=[close.remake_hot]),
     "idle": Scenario(traffic=Traffic(0, 0), faults="", also=[trials.follow_advice]),
     # Streams that cannot fail over go only to the first two gateways.
