@@ -107,6 +107,7 @@ The scale model has 768³ voxels in blocks of 128³, on 21 holders with disks of
 | bits, with every bit as an option | 26.5 / 48 | 3.2% | 3,254 | 13,901 |
 | bits | 44.4 / 48 | 0.2% | 1,962 | 9,347 |
 
+Those ran on eight cores of their own. A later build, squeezed onto three cores that other work was using too, had 38.0 / 48 and no frame under 30 dB.
 Stepping through twelve cold timesteps, the first frame had 25.9 dB and all the others 48.
 
 Other fields had 512³ voxels on nine holders, with disks of 10 MB/s, 5 MB of cache and six frames a second, all on three busy cores. The first four are made from the supernova. No promise was broken.
