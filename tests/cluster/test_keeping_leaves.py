@@ -1,7 +1,10 @@
 """A refined timestep's tree is as durable as its leaves, and those as any blocks."""
 
+import shutil
+
 import pytest
 
+import dlvr
 from catalog_records import HOMES, SUMMARIES, lose_catalog, records
 from harness import etcdctl, wait_for
 from leaves import Leaves, towards_the_corner
@@ -177,3 +180,20 @@ def test_leaves_with_no_description_come_back_as_a_refined_dataset(start_cluster
     )
     assert datasets_of(cluster)["mesh"]["refined"]
     mesh.assert_reads_back()
+
+
+def test_leaves_are_sliced_and_reduced_from_spare_copies(start_cluster):
+    cluster = start_cluster("--set", "cluster_edge=2", holders=9)
+    mesh = Leaves(cluster, towards_the_corner(1), shape=(16, 16, 16)).create().put_all()
+    client, voxels = dlvr.Client.local(cluster.dir), f"{mesh.step}/voxels?tier=1"
+    before = cluster.call("GET", voxels)
+    homes = mesh.holders(0)
+    spare = next(holder for holder in cluster.holders if holder not in homes)
+    for node in *cluster.catalog, *homes, spare:  # So nothing can record the spare copies, or drop them.
+        node.kill()
+    for pack in homes[0].dir.glob("*.blocks"):
+        shutil.copy(pack, spare.dir)
+    spare.restart()
+    wait_for(lambda: cluster.call("GET", f"{mesh.step}/blocks/0").status == 200, "the spare copies")
+    assert before.status == 200 and cluster.call("GET", voxels).body == before.body
+    assert client.statistics("mesh", timestep=0).count == 32**3

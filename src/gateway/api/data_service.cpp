@@ -247,9 +247,11 @@ struct DataService::Parts {
     if (!timestep && !knows_first_ready(dataset->id)) co_await context.catalog.load(dataset->id);
     if (!timestep) context.require_ready_known(*dataset, /*needs_all=*/false);
     const BlockTable block_table = co_await context.block_table(dataset, or_first_ready(timestep, dataset->id));
-    if (!block_table.has_tree())
-      throw context.denial({FaultKind::conflict, "not_ready", "timestep: it has no tree yet, and so no blocks"},
+    if (!block_table.has_tree()) {
+      throw context.denial({FaultKind::conflict, "not_ready",
+                            fmt::format("timestep: {} has no tree yet, and so no blocks", block_table.key().timestep)},
                            dataset);
+    }
     if (!block_table.is_complete()) {
       throw context.denial({FaultKind::conflict, "not_ready",
                             fmt::format("timestep: only {} of its {} blocks are saved", block_table.proven_count(),

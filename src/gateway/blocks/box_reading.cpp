@@ -123,7 +123,7 @@ class BoxReader {
     add_block(*batch, table, box_, block);
     const auto problem = co_await try_batch(batch);
     if (!problem) co_return;
-    const auto spares = co_await find_spares(context_, table.geometry(), table.key_of(block), batch->replicas);
+    const auto spares = co_await find_spares(context_, table.tree(), table.key_of(block), batch->replicas);
     if (spares) {
       batch->replicas = *spares;
       const auto their_problem = co_await try_batch(batch);

@@ -312,7 +312,7 @@ Async<> search(Context& context, std::span<const BlockId> blocks, std::vector<Pl
       Places& places = fields[field];
       wire::BlockSet keys;
       for (const BlockId block : sought) add_key(keys, places.table.key_of(block));
-      places.note(sought, co_await ask_for_copies(context, places.table.geometry(), keys, patience));
+      places.note(sought, co_await ask_for_copies(context, places.table.tree(), keys, patience));
     };
     co_await for_each_index(fields.size(), fields.size(), search_field);
   }
@@ -352,7 +352,7 @@ Async<BlockTable> saved_timestep(Context& context, DatasetPtr dataset, uint32_t 
     if (has_caught_up) {
       throw context.denial({FaultKind::conflict, "not_ready",
                             fmt::format("timestep {} of \"{}\": only {} of its {} blocks are saved", timestep,
-                                        description.name, table.saved_count(), description.geometry.block_count())},
+                                        description.name, table.saved_count(), table.block_count())},
                            dataset);
     }
     std::ignore = co_await context.catalog.catch_up_unless_down();  // denial() sees if it is down.
