@@ -30,3 +30,16 @@ must show now grows with the price.
 
 The reused memory was at first limited to half of the cache. With caches of 25 MB that was less than one brick, so every task paid for fresh pages. Lifting that
 took 100 cold machines from 28.6, 30.9 and 29.5 dB to 32.8, 32.6 and 27.5, on other seeds and with other changes between them.
+
+## A pool of pages
+
+The spare buffers served only bricks that were drawn once, and only if one buffer was large enough. Cells, occupancies and kept bricks took fresh pages, and a brick that left the cache gave its pages back to the system.
+A task with over 160 MB of bricks paid for fresh pages every time, or kept its bricks just to have something for them.
+
+Now all of those come from one pool, which splits and joins runs of pages, and none is cleared by the program. That replaced the spare buffers, and the rule that kept a brick because the spares were out.
+Letting the C library keep everything would have been one call, but small allocations would pin the large holes between them, and an owner's limit could not be kept.
+
+With the pool told to keep nothing, a cold block of 4 bits takes 5.8 to 7.2 ms for shells and 14 to 18 for fog. With it, they take 3.9 to 4.0 and 11.4 to 12.1, in three runs each.
+Those fresh pages had just been freed, which is the cheap case. The pool was not timed against the spare buffers by itself.
+
+In close views on 48 holders, clearing pages is now 7.5% of all the nodes' time in the first minute. Much of that must be the cache, which filled to 800 MB on the busiest holder, and whose pages are touched while no task waits.

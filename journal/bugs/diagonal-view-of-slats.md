@@ -14,6 +14,7 @@ around that sample are so steep. The check looks at samples, so it needs no list
 The eighth is an estimate. The test's views first passed 0.3 of a level with slats of 10⁴, over a hundred times the bound. Their cut steps are short, and the rest is room for whole ones.
 
 **Cost.** `kernel_bench --side 256 --levels 0 3`, on a busy machine: the 16 views take 1.1 times as long at level 0, and the same at level 3. Thin shells take up to 1.4 times. The effort does not count the check.
+With large blocks, deciding whether to check [cost far more](steep-bricks-were-scanned-for-every-task.md).
 
 **Still so.** The rule is no proof: a sample that falls by chance a few slips from a plane is not checked. Nor are the samples of a second field that gives the colours. Slats of up to 300,000 in those showed no error in these views.
 
