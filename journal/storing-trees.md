@@ -15,6 +15,7 @@ Gateways need the tree to size a timestep's pages. And the tree must be as durab
 
 Calls that make or check leaves carry the whole tree, packed into their geometry, because seams need a leaf's neighbours and not only its box. So the port was mostly a change of type, from `Geometry` to `BlockTree`.
 The old `from_wire` refuses a geometry with splits. Code that we forgot to port therefore fails with a clear message, and never takes leaf 9 for block 9.
+The other direction is not guarded, since a `Geometry` converts to a tree silently. Slices and reductions first asked for spare copies that way, and no holder confirmed one. That failed safely, and we found it only by searching the callers.
 
 ## How the tree outlasts the catalog
 
