@@ -68,6 +68,12 @@ def test_leaves_come_back_bit_for_bit(cluster, client, shape):
         client.append(name, np.ones(shape[::-1]), time=3)
 
 
+def test_leaves_of_a_large_tree_go_straight_to_the_holders(cluster):
+    star = "--kind", "star", "--block", 16, "--tiers", 12, "--leaves", 100000
+    done = cluster.run("synth", "--dataset", "large", *star, "--part", "1000/2000", "--wait", 0, "--json")
+    assert json.loads(done.stdout)["blocks_saved"] > 20
+
+
 @pytest.mark.parametrize("route", ["native", "python"])
 def test_one_command_loads_several_fields_of_a_run(cluster, client, tmp_path, route):
     files = [output(tmp_path, time) for time in (2, 0, 1)]

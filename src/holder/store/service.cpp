@@ -94,10 +94,10 @@ class StorageService::Parts {
   FolderNote& folder_note() { return evidence_.folder(); }
 
   Async<> require_right(ConnectionPtr caller, std::string signed_grant, wire::TimestepKey of,
-                        wire::StorageGrant::Right right, uint64_t tree = 0) {
+                        wire::StorageGrant::Right right, std::optional<uint64_t> tree = 0) {
     if (caller->peer().role == Role::gateway) co_return;
     const auto grant = grants_.open<wire::StorageGrant>(signed_grant);
-    if (grant.right() != right || from_wire(grant.of()) != from_wire(of) || grant.tree() != tree) {
+    if (grant.right() != right || from_wire(grant.of()) != from_wire(of) || (tree && grant.tree() != *tree)) {
       throw Fault(FaultKind::forbidden, "bad_grant", "the grant is for something else");
     }
     co_await writers_.require_unrevoked(caller, grant);
@@ -122,9 +122,11 @@ class StorageService::Parts {
   }
 
   Async<Parcel<wire::Stored>> put(Incoming<wire::PutBlocks> call) {
-    co_await require_right(call.from, call.message.grant(), call.message.of(), wire::StorageGrant::PUT,
-                           BlockTree::digest_of(call.message.geometry().splits()));
+    // Such a call stores nothing, and a large tree is more than a stranger may send.
     const bool only_shows_grant = call.message.has_geometry() && call.message.copies().empty();
+    std::optional<uint64_t> tree;
+    if (!only_shows_grant) tree = BlockTree::digest_of(call.message.geometry().splits());
+    co_await require_right(call.from, call.message.grant(), call.message.of(), wire::StorageGrant::PUT, tree);
     if (only_shows_grant) co_return stored();
     if (queued_put_bytes_ > kMaxQueuedPutBytes)
       throw Fault(FaultKind::over_limit, "busy", "the holder's disk is behind");

@@ -40,6 +40,7 @@ class Introductions {
     const std::function put_nothing = [&]() -> Async<> {
       wire::PutBlocks nothing = put;
       nothing.clear_copies();
+      nothing.mutable_geometry()->clear_splits();
       co_await connection->call<wire::Stored>(nothing, Lane::bulk, kLongestPut);
       introduced_[holder] = connection;
     };
