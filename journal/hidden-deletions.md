@@ -104,4 +104,4 @@ These still pass, but may prove nothing, because they accept a refused deletion 
 
 With 400,000 seeds in place of 5,000, the model found the old rule's loss at seed 93,767, which is too far for the suite, so a cluster test holds it. With the new rule it found something else at seed 181,611.
 Six of nine holders were drained, old images forgot that, and the six were started while the others were down. They alone confirmed a deletion. A restore then shut them out, and the dataset came back.
-Uploads already waited until the gateway had heard of every drain, and now deletions do too.
+A deletion is now refused while unheard holders of three groups are down, since all who know of a drain could be among them. We first used the uploads' rule, which also waits for holders that are up, and that refused a deletion during any long listing.

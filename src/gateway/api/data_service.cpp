@@ -442,7 +442,7 @@ Async<Listing<std::vector<DatasetState>>> DataService::datasets() {
 Async<void> DataService::delete_dataset(std::string name, Permit permit) {
   co_await parts_->context.catalog.catch_up();
   co_await parts_->recovery.require_back(name, 0);
-  co_await parts_->recovery.require_known_leavers();
+  co_await parts_->recovery.require_stayers();
   co_await dlvr::delete_dataset(parts_->context, parts_->revocations, std::move(name), std::move(permit));
 }
 

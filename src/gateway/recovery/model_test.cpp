@@ -232,7 +232,7 @@ class History {
   void remove() {
     if (catalog_.datasets.empty() || (directory_.is_lost && !verdict().knows_deletions)) return;
     const DatasetId id = one_of(catalog_.datasets).first;
-    if (directory_.recovering && !verdict().knows_leavers && !directory_.hidden.contains(id)) return;
+    if (directory_.recovering && !verdict().reaches_stayers && !directory_.hidden.contains(id)) return;
     if (directory_.hidden.contains(id) && draw(2) == 0) return keep(id);
     record::Deletion& deletion = directory_.deleted[id] = deletion_of(id, step_);
     deletion.set_epoch(directory_.epoch);

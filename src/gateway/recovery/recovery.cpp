@@ -58,6 +58,8 @@ Async<> note_if_emptied(Catalog& catalog, const HolderSurvey& survey) {
   if (!survey.datasets.empty() && was_never_used(catalog.directory())) co_await catalog.edit(plan);
 }
 
+constexpr const char* kMayBeDrained = "the holders that are up may have been drained";
+
 }  // namespace
 
 Recovery::Recovery(Context& context, Revocations& revocations)
@@ -93,7 +95,7 @@ void Recovery::start(Permit permit, RecoveryChoices choices) {
 
 RecoveryVerdict Recovery::verdict() const {
   const std::optional<record::Recovering>& state = context_.catalog.directory().recovering;
-  if (!state) return {.is_over = true, .knows_names = true, .knows_leavers = true};
+  if (!state) return {.is_over = true, .knows_names = true, .knows_leavers = true, .reaches_stayers = true};
   return verdict_on(context_, dated(*state, noticed_.value_or(Clock::now())));
 }
 
@@ -161,12 +163,13 @@ Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
   if (is_closed(directory, *dataset)) co_await await_listing(deadline);
   if (is_closed(directory, *dataset) && (directory.is_lost || !is_repeat))
     throw still_recovering("datasets from before that take no uploads", remark());
-  co_await require_known_leavers(deadline);
+  if (!verdict().knows_leavers) co_await await_listing(deadline);
+  if (!verdict().knows_leavers) throw still_recovering(kMayBeDrained, remark());
 }
 
-Async<> Recovery::require_known_leavers(std::optional<Time> deadline) {
-  if (!verdict().knows_leavers) co_await await_listing(deadline.value_or(Clock::now() + kWritePatience));
-  if (!verdict().knows_leavers) throw still_recovering("the holders that are up may have been drained", remark());
+Async<> Recovery::require_stayers() {
+  if (!verdict().reaches_stayers) co_await await_listing(Clock::now() + kWritePatience);
+  if (!verdict().reaches_stayers) throw still_recovering(kMayBeDrained, remark());
 }
 
 Async<> Recovery::require_known_names() {

@@ -37,8 +37,8 @@ class Recovery {
   // The second is before creating
   // one. Catch up with the catalog first.
   Async<> require_open(DatasetPtr dataset, bool is_repeat = false);
-  // Before a change that holders are to vouch for. Old images of the catalog know nothing of later drains.
-  Async<> require_known_leavers(std::optional<Time> deadline = std::nullopt);
+  // Before a deletion, which holders are to vouch for. Old images of the catalog know nothing of later drains.
+  Async<> require_stayers();
   Async<> require_known_names();
 
  private:

@@ -25,6 +25,7 @@ bool is_given_up(const HolderStanding& holder) { return holder.listing != listed
 bool shows_too_little(const HolderStanding& holder) { return is_silent(holder) || holder.has_gaps; }
 bool may_have_lost_copies(const HolderStanding& holder) { return is_given_up(holder) || holder.has_gaps; }
 bool may_yet_tell(const HolderStanding& holder) { return is_silent(holder) && holder.write_off < revoked; }
+bool is_away_unheard(const HolderStanding& holder) { return may_yet_tell(holder) && holder.presence != up; }
 bool may_hide_a_loss(const HolderStanding& holder) { return may_yet_tell(holder) || holder.has_gaps; }
 
 bool counts_against_majority(const HolderStanding& holder) {
@@ -72,6 +73,7 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, Setback 
   verdict.knows_names = has_heard_enough || would_show_any_block;
   const bool awaits_nobody = would_show_any_block && verdict.awaited.empty() && verdict.to_list.empty();
   verdict.knows_leavers = !could_have_all_copies(holders, may_yet_tell);
+  verdict.reaches_stayers = !could_have_all_copies(holders, is_away_unheard);
   // It must meet each of the quorums in access/keepers.h. An old catalog's absences tell nothing of later ones.
   std::vector<HolderStanding> steady;
   std::ranges::remove_copy_if(holders, std::back_inserter(steady), &HolderStanding::is_part_time);

@@ -56,6 +56,7 @@ struct RecoveryVerdict {
   bool knows_names = false;                 // Enough holders have answered for a dataset's name to count as free.
   bool knows_deletions = false;             // Of the holders that noted each, one has told of it.
   bool knows_leavers = false;               // Holders in three groups note the end of a drain, so one has told of it.
+  bool reaches_stayers = false;             // One of those is up, so not all that are up can have been drained.
   std::vector<std::string> to_list;         // They are up, and have yet to answer.
   std::vector<std::string> awaited;         // They are down, and neither listed nor written off.
   std::vector<std::string> need_accepting;  // They are written off, and may have all copies of a block.
