@@ -6,7 +6,9 @@
 #include <random>
 
 #include "common/tiles/coded_level.h"
-#include "image/render/caster.h"
+#include "common/tiles/tile_chooser.h"
+#include "common/view/margin.h"
+#include "image/render/test_picture.h"
 
 namespace dlvr {
 namespace {
@@ -85,6 +87,47 @@ TEST_P(TileSourceTest, GivesTheSameBrickAsOneThatIsDecodedWhole) {
     }
   }
   EXPECT_EQ(most_parts, 32);
+}
+
+// The brick is cropped on some sides, and has the volume's border on others.
+TEST_P(TileSourceTest, RaysThatLieFarApartSkipOnlyClearTiles) {
+  const Geometry geometry{{120, 100, 90}, 128};
+  const auto from_ball = [](const Index3& at) {
+    return std::min(std::hypot(at[0] - 6.0, at[1] - 76.0, at[2] - 70.0),
+                    std::hypot(at[0] - 92.0, at[1] - 28.0, at[2] - 44.0));
+  };
+  const WholeVolume volume(geometry, from_ball);
+  const IndexBox box = geometry.voxels_of(geometry.grid());
+  std::vector<float> values(box.count());
+  for (int64_t n = 0; n < box.count(); ++n) values[n] = volume.voxel(0, box.at(n));
+  std::string coded;
+  const uint64_t sum = encode_level(box, values, coded);
+  const TileSet tiles(box, sum, std::move(coded));
+  const Transfer shell{Scale::linear, 4, {{6, {1, 0, 0}, 0}, {7, {0, 1, 0}, 1}, {8, {0, 0, 1}, 0}}};
+  const Vec3 middle{{60, 50, 45}};
+  for (const Vec3& away : {Vec3{{900, 70, 40}}, Vec3{{-50, -900, 80}}, Vec3{{30, 60, 900}}, Vec3{{-500, 500, -400}}}) {
+    const View view{56, 56, {middle + away, middle, {{1, 2, 3}}, Lens::orthographic, 130}, shell};
+    for (const int bits : {5, kEveryBit}) {
+      const TileSelection chosen = TileChooser(geometry, view).choose(tiles.index(), 0, geometry.grid(), {}, bits);
+      const Caster caster(geometry, view, make_optics(shell),
+                          {geometry.grid(), {decode_brick(geometry, 0, tiles, chosen, bits)}});
+      std::vector<Light> picture(size_t{1} * view.width * view.height);
+      Stripe stripe;
+      for (int index = 0; index < stripe_count(view.height); ++index) {
+        caster.draw(index, false, stripe);
+        blend_behind(stripe, view, picture);
+      }
+      const Reference reference(volume, view);
+      const Detail detail(uniform_levels(geometry, 0), bits);
+      double worst = 0;
+      for (int n = 0; n < std::ssize(picture); ++n) {
+        const auto [x, y] = place_of_ray(n, view);
+        worst = std::max(worst, pixel_error(reference, detail, x, y, picture[n]));
+      }
+      EXPECT_LE(worst, kCasterMargin) << away[0] << ", " << bits << " bits";
+      EXPECT_GT(std::ranges::count_if(picture, [](const Light& light) { return light.transmittance < 0.9; }), 40);
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Targets, TileSourceTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
