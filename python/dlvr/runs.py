@@ -162,6 +162,7 @@ class _Run:
         with _Bar(
             self.names[0] + f" and {len(self.names) - 1} more" * (len(self.names) > 1), len(steps), self.progress
         ) as bar:
+            bar.say(f"{headers[-1].name}: {len(tree):,} leaves, down to tier {tree.finest_tier}")
             saver = _Saver(self, last, tree, steps, bar)
             # A dataset never shrinks, so the timesteps that it has are compared before any is added.
             for numbers in range(repeated), range(repeated, len(steps)):

@@ -153,7 +153,11 @@ def understood(dataset: Json, volume: Volume, timesteps: Sequence[int]) -> str:
     ends = dict.fromkeys(f"{dataset['times'][timesteps[n]]:g}" for n in (0, -1) if dataset["times"])
     times = f"time {' to '.join(ends)} {dataset['time_units']}".rstrip() if ends else "no times"
     voxels = f"{' x '.join(map(str, dataset['shape']))} voxels of {dataset['field'] or 'an unnamed field'}"
-    layout = f"refined, in blocks of {dataset['block']}" if volume.source.refinement else f"axes {volume.orientation}"
+    layout = (
+        f"that is tier 0, refined in blocks of {dataset['block']}"
+        if volume.source.refinement
+        else f"axes {volume.orientation}"
+    )
     return (
         f"{dataset['name']}: {voxels}, in {dataset['units'] or 'no units'}; {layout}; "
         f"{lengths('origin', 0)}; {lengths('spacing', 1)}; {times}"
@@ -246,7 +250,12 @@ class Upload:
         """Gives the saved blocks. It sends them again, which a gateway refuses if they differ, and saves no other."""
         path = f"{self._path}/timesteps/{timestep}"
         if isinstance(snapshot, LeafSnapshot):
-            call_patiently(self._gateways, "PUT", f"{path}/leaves{self._query}", {"split": snapshot.tree.split})
+            try:
+                call_patiently(self._gateways, "PUT", f"{path}/leaves{self._query}", {"split": snapshot.tree.split})
+            except Refused as refusal:
+                if refusal.reason == "other_tree":
+                    refusal.args = (f"{refusal}. Was it loaded from another run, or with another --max-tier?",)
+                raise
         known = call_patiently(self._gateways, "GET", f"{path}{self._query}&check_copies")
         compared = saved = {block for block in known["saved"] if block in snapshot.blocks}
         if not compare_all:

@@ -313,7 +313,8 @@ def test_an_array_on_a_spherical_grid_can_be_refined():
 
 def test_outputs_are_told_from_plain_arrays(tmp_path):
     for kind in "4", "athena", "ramses":
-        assert are_meshes([written(kind, tmp_path).parameter_filename.removesuffix("/Header")])
+        assert are_meshes([written(kind, tmp_path).parameter_filename])
+    assert listed(tmp_path / "plt" / "Header") == [str(tmp_path / "plt")]
     np.save(tmp_path / "a.npy", np.ones((2, 2, 2)))
     (tmp_path / "raw").write_bytes(bytes(100))
     assert not any(are_meshes([tmp_path / name]) for name in ("a.npy", "raw", "absent", "."))

@@ -107,6 +107,8 @@ def test_the_same_call_adds_later_outputs_but_never_another_runs(cluster, client
     with pytest.raises(dlvr.Refused) as refusal:
         client.ingest("run", [output(tmp_path / "other", 0, slope=2), files[1]], "density")
     assert refusal.value.status == 409 and client.dataset("run")["timesteps"] == 1
+    with pytest.raises(dlvr.Refused, match="another --max-tier"):
+        client.ingest("run", files[0], "density", max_tier=1)
     with pytest.raises(dlvr.BadVolume, match="--append"):
         client.ingest("run", files[1], "density")
     assert client.ingest("run", "plt000[012]0", "density", compare_all=False)[0]["ready"] == [0, 1, 2]

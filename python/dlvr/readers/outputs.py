@@ -30,7 +30,7 @@ def listed(outputs: Any) -> list[Any]:
         elif is_pattern(path := os.fspath(output)):
             found += sorted(map(os.path.normpath, glob.glob(path)))
         else:
-            found.append(os.path.normpath(path))
+            found.append(os.path.normpath(path).removesuffix("/Header"))  # A plotfile is its folder.
     return [it for it in dict.fromkeys(found) if not (isinstance(it, str) and _COMPANION.fullmatch(it))]
 
 

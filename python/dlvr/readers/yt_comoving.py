@@ -12,6 +12,7 @@ if TYPE_CHECKING:
 
 # yt's units that grow with the box: the code's own, the expansion factor, and a length with "cm" after its name.
 _EXPANDING = re.compile(r"code_\w+|unitary|a|\w*(m|pc|AU|au)cm")
+_AS_OPTIONS = " The command calls those --units and --length-units."
 
 
 def _unit(field: Field, name: Any) -> Any:
@@ -37,6 +38,7 @@ def cure_of_expansion(field: Field) -> str:
     return (
         "The box of a cosmological run expands, so its outputs share a grid only in comoving lengths. Give "
         f"{_comoving_options(field)} from the first output on, or load each output as a dataset of its own."
+        + _AS_OPTIONS
     )
 
 
@@ -48,5 +50,5 @@ def require_one_frame(field: Field, units: str | None, length_units: str | None)
         raise BadVolume(
             f"{field.name} would be in {field.units} and its lengths in {lengths}. Only one of those is comoving, so "
             "its integrals would be off by the cube of the expansion factor. Give both in comoving units, "
-            f"such as {_comoving_options(field)}."
+            f"such as {_comoving_options(field)}." + _AS_OPTIONS
         )

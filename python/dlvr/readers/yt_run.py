@@ -194,6 +194,8 @@ class Output:
             label(found, each)
             found.time, found.periodic = header.time, "".join("xyz"[n] for n in np.flatnonzero(self._mesh.is_periodic))
             found.cure_of_other_grid = "Give the same options for all its outputs, and load another run by itself."
+            if self._mesh.is_cosmological:
+                found.cure_of_other_grid += f" {cure_of_expansion(each)}"
             volumes.append(Volume(found, **self._leaves.place, **conversion))
         return volumes
 
