@@ -176,8 +176,8 @@ void print_repair(const ClusterStatus& status) {
   if (repair.copies_stuck > 0) {
     fmt::print("          STUCK: no holder can take {} copies. Add one, or make room\n", repair.copies_stuck);
   }
-  fmt::print("regions   {} copies, {} wanted, {:.0f}% on top of the blocks' bytes\n", status.regions.copies,
-             status.regions.wanted, 100 * status.regions.share_of_block_bytes);
+  fmt::print("regions   {} copies with the bundles of parts, {} wanted, up to {:.0f}% on top of the blocks' bytes\n",
+             status.regions.copies, status.regions.wanted, 100 * status.regions.share_of_block_bytes);
 }
 
 void print_holders(std::vector<HolderStatus> holders, bool all, bool counted) {
