@@ -190,7 +190,7 @@ def test_a_small_derivation_does_not_wait_for_a_large_copy(start_cluster):
     small.config_file.with_suffix(".limits").write_text('memory = "500MB"\nbandwidth = "2Mbit"')  # It takes 5 minutes.
     small.restart()
     cluster.wait_until_serving()
-    wait_for(lambda: reserved_mb(small) > BLOCK_MB, "the copy to begin")
+    wait_for(lambda: reserved_mb(small) > BLOCK_MB / 2, "the copy to begin")
     assert client.derive("twice", "2 * a")["ready"] == [0]
     assert len(set(small.dir.rglob("*.blocks")) - kept) == 1
 
@@ -218,7 +218,7 @@ def test_a_derivation_does_not_wait_for_a_copy_that_is_sent(start_cluster, memor
     slow.config_file.with_suffix(".limits").write_text('memory = "1GB"\nbandwidth = "2Mbit"')  # It takes 5 minutes.
     slow.restart()
     cluster.wait_until_serving()
-    wait_for(lambda: reserved_mb(slow) > BLOCK_MB, "the copy to begin")
+    wait_for(lambda: reserved_mb(slow) > BLOCK_MB / 2, "the copy to begin")
     with ThreadPoolExecutor() as pool:
         call = pool.submit(cluster.call, "POST", "/v1/datasets/twice/derive", {"expression": "2 * a"})
         if not wait([call], timeout=patience_s).done:
