@@ -28,6 +28,9 @@ RegionSetKey key_of(const BlockTable& block_table, const RegionSet& set) {
 // In a smaller fleet, a block's own holders are already half of all.
 constexpr size_t kFewestHostsForParts = 2 * kCopies + 1;
 
+// A copy on the move is there twice. With so few on the move, the parts stay within a fifth of the blocks' bytes.
+constexpr int kBundlesForEachMove = 20;
+
 // A holder refuses regions once it is nine tenths full, but only after it has fetched them. They push out parts.
 double spare_bytes(const Roster::Member& member, Level finest) {
   if (!member.room_bytes) return HUGE_VAL;
@@ -146,7 +149,8 @@ Async<> RegionDirector::review(RegionSetKey key, RegionSet set, std::vector<Regi
   const auto followed = lead ? std::optional(map_.snapshot(key_of(*lead, set))) : std::nullopt;
   const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
   const bool is_calm = context_.catalog.directory().repair.copies_to_make() == 0;
-  const int moves = is_calm ? static_cast<int>(hosts.size()) - static_cast<int>(orders_.queue().regions()) : 0;
+  int moves = is_calm ? static_cast<int>(hosts.size()) - static_cast<int>(orders_.queue().regions()) : 0;
+  if (key.finest == 0) moves = std::min(moves, set.copies * static_cast<int>(set.corners.size()) / kBundlesForEachMove);
   size_t missing = 0;
   std::vector<std::pair<BlockId, HolderId>> surplus;
   const auto place = [&] {
@@ -182,10 +186,12 @@ Async<> RegionDirector::review(RegionSetKey key, RegionSet set, std::vector<Regi
     co_await slice.yield_if_spent();
   }
   orders_.dispatch();
+  const bool frees_room = key.finest == 0 && missing == 0 && !surplus.empty();
   co_await orders_.drop(key, std::move(surplus), kSurplusNotice);
 
   Review& state = reviews_[key];
   state.due = Clock::now() + kReviewPeriod * (1 << std::min(state.tries, kMostDoublings));
+  if (frees_room) state.due += kSurplusNotice;
   state.was_whole = missing == 0;
   state.is_put_off = false;
   state.tries = missing > 0 ? state.tries + 1 : 0;
