@@ -84,3 +84,7 @@ With [the steadier scheduler](stability.md), borrowing alone took `hotspots` fro
 
 The lone user's 0.7 s stands against a roofline of 0.5. Busy frames in fog stop short of level 0 once the rest cannot be seen. Many of the worst frames of forty users were a stream's first:
 forty threads of one Python process answer the probe so slowly that the link is taken for 5 Mbit/s, and the frame ends as its floor. The others lost a borrower halfway, too late for a finer backup.
+
+## Beside the cache of parts
+
+Borrowing was [measured again](cache-of-parts.md#does-borrowing-still-earn-its-place) once large blocks had their parts on other holders, and was kept.

@@ -1,0 +1,82 @@
+# A cache of parts
+
+## The problem
+
+With blocks of 256³, a close view lies in a few blocks, and three holders draw each while the rest idle. On 48 slow holders the worst 5% of frames had about 21 dB.
+[Ranking parts](drawing-any-box.md) lets the important eighth of a block stay fine, but brings in no more holders. So each part is also kept elsewhere, with fewer bits, in at most a fifth more disk.
+[The manual](../docs/internals/caches.md#parts) describes the result.
+
+## What is placed
+
+The target has 3.9 million blocks, and so 31 million parts. These figures are worked out for two copies, and not measured.
+
+| unit | entries in each gateway | files on each of 600 holders | verdict |
+|---|---|---|---|
+| Each part, announced as regions are | 63 million, 500 MB | 105,000 | Too many. The director would also queue 262,144 orders for a timestep. |
+| Each part, with its holders computed by a hash | none | 105,000 | No. Speeds differ tenfold and drift, so the hash cannot follow them, and a gateway could not tell a missing copy from one that is yet to be made. |
+| The same octant of 2³ neighbouring blocks | 8 million | 13,000 | A view of those blocks would have only eight sets of holders. |
+| The same octant of up to 32 distant blocks (chosen) | 2 million, 16 MB | 3,300 | It spreads a close view as single parts would. |
+
+So a part's bundle is computed, and a bundle's holders are announced. A bundle is a region whose finest level is 0, which gave it placement by speed, repair, moves, deletion and the loader's wait with almost no new code.
+A holder still keeps an index entry for each part, some 20 MB at that size.
+
+## How many bits
+
+No number suits every field, and the limit is in bytes. So the builder tries 6 bits, and steps down or up until the bundle fits its share of what its blocks take.
+A number for each timestep would have been simpler for the planner, but needs a sample and a record, and guarantees nothing. A number for each part would leave constant blocks without parts, since their index alone is over their share.
+
+Two copies were chosen over three because they get about two more bits, and the block's own three holders can draw the part as well. **Three copies were not measured.**
+
+| field, in blocks of 128³ unless stated | bits | added to the blocks' bytes |
+|---|---|---|
+| the supernova, 1024³ in blocks of 256³ | 6 | 14.5% |
+| the supernova, 384³ | not noted | 15.5% |
+| five made-up fields with noise: signed, narrow, huge, subnormal, with holes | 4 to 9 | 11 to 19% |
+| whole numbers up to 200 | none fit | 0.1% |
+
+Parts are stored with their low bits cleared, and are rounded when they are drawn. The block's holder cuts them, so only the small form crosses a link.
+
+## What it gains
+
+The workload has 16 users and 4 frames a second, four in ten of them close or through a long lens. There are 48 holders, slowed 4 to 40 times, with two stragglers, and one timestep of 1024³ in blocks of 256³.
+The cluster had eight cores of an AMD EPYC without AVX-512. **The host's other cores were overloaded, and each row is one run of one seed.** No run broke a promise.
+
+These four ran in turn on one loaded cluster, at about `89be1417`.
+
+| cache | ranking | borrowing | headline, dB | median | frames under 30 dB |
+|---|---|---|---|---|---|
+| none | parts have their own scores | off | 24.4 | 46.2 | 5.8% |
+| parts | parts have their own scores | off | 31.5 | 48 | 1.2% |
+| parts | the rival: parts keep their block's score and level | off | 32.5 | 48 | 0.4% |
+| parts | parts have their own scores | on | **37.2** | 48 | none |
+
+The cache gains about 7 dB by itself. In the first row it was deleted while the run began, which may have cost that row a little.
+The rival (a patch to the same effect as `30f55554`) is no worse here, within the noise. The simulator prefers parts' own scores by 1.2 dB over four seeds, so they stay, but a real cluster has not confirmed that.
+
+Other runs show how much the host matters.
+
+| program | borrowing | headline / median | circumstances |
+|---|---|---|---|
+| `584e9023` | on | 19.3 / 44.6 | Just after loading, with regions still being made |
+| `584e9023` | off | 29.2 / 46.1, and 19.4 / 43.1 | The host's load average was about 110. |
+| `cc41b3dc` | on | 24.9 / 48 | Just after loading. The six worst frames came in the last 18 s, at about the time when a test suite began on the host. |
+| `cc41b3dc` | off | 20.3 / 44.1 | The host's load average was about 180. |
+
+**The goal of 40 dB is not met.** Without borrowing, three of the twelve worst frames of the second row above lost parts that came late, and they were the worst three.
+The other nine were planned that poor, mostly wide views with many parts at level 1, while the holders used under half of their processors. That points at the prices, which follow the busiest holders.
+
+## Does borrowing still earn its place?
+
+It stays. We had expected parts to replace it for large blocks, but the best run above has it on. Blocks under 128³ have no parts, and views with `colour_by` borrow their colours, so only the planner's half could have gone.
+With blocks of 32³ on 72 holders and 98 frames, it gave 42.8 and 42.0 dB, against 43.3 and 38.0 without. That is too thin to delete it by, or to prove it. The run that would decide is 600 holders with small blocks, on a quiet host.
+
+## What went wrong
+
+- **Passes were given up when nearly done.** Parts make many small tasks, so eight rejections came easily. One pass was dropped with 36 of its 45 pieces drawn, and its frame ended as the sketch, at 14 dB. A pass that is half done now goes on, unless its last resorts fail too.
+- **The loader stopped waiting too soon.** The parts were made 36 and 46 s after the last block, and the regions, which share the links, after 51 and 70 s. The wait was 60 s, and is now 120.
+- **Moves broke the limit.** A copy that is being moved is on two disks. While measured speeds wobbled, small datasets had 69 copies for 56, and 23% more bytes. Now one copy in twenty may be on the move.
+
+## Not done
+
+Refined datasets have no bundles, though bundles go by leaf ids and would suit them. The simulator has none either. Nothing was run with cold disks or on more than 48 holders.
+The planner learns that fewer bits buy more holders only by trying a plan and finding it late, so a plan that just fits with every bit stays on three holders.
