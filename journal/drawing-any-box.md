@@ -43,6 +43,24 @@ The profile is flat. We had expected most leaves of an overview to fall between 
 Uniform rankings gave the same list length and summed error before and after. Ten views of 32,768 blocks took 985 million instructions before, and 1,053 with faces computed in place of a table.
 Projecting both coordinates of a corner at once brought that to 1,001, and the times no longer differ.
 
+## The main job on a mesh
+
+The goal was a headline of 40 dB on 100,000 leaves in 12 tiers. **It is missed.** Each row is one run of `dlvr bench --synth star --users 8 --rate 2 --seed 4`, from a cold start, on leaves of 16³.
+Holders were slowed by 3 to 8, on links of 100 Mbit/s with a round trip of 20 ms. No frame was late or broke a promise.
+
+| leaves | holders, cores | settled requests | headline, dB | median, dB | under 30 dB | refused | first picture, median | core-ms a frame: gateways, holders |
+|---|---|---|---|---|---|---|---|---|
+| 20,000 | 9, 3 | 50 | 28.5 | 46.0 | 4% | 0 | 201 ms | 131, 473 |
+| 99,996 | 24, 8 | 80 | 12.5 | 48.0 | 15% | 1 | 694 ms | 400, 1,227 |
+
+The machine's load was about 160 on 32 cores at the end of the second run, so it may be unfair. But its cause is plain. Nine of its eleven delivered frames under 30 dB listed over 45,000 leaves, and all but one of the eleven ended at level 3 with 64² rays.
+Their first pictures took 0.7 to 1.9 s, which left no time for a better pass. In the first run, the two worst frames were asked for in the first second.
+
+Every pass still names every listed leaf, in its tasks and in the manifest, and with more rays holders fetch each as a brick of its own. We did not profile that run.
+The next steps would be coarse regions for subtrees, which a holder would keep decoded as one item, and tasks that name a run of ids and the timestep's content in place of each leaf's fingerprint.
+
+The planner also counts what leaves take to read. We did not measure that change by itself.
+
 ## Which blocks go in parts
 
 A fixed number of pixels would put thousands of blocks in parts at a middle distance or in a large picture, where there are already more blocks than holders. So a block must also have 1/256 of all blocks' pixels, which bounds the extra rows at 1,792.
