@@ -84,7 +84,21 @@ Whole regions seemed cheap, came late and were ordered again, and splitting one 
 | **Any task counts a sixteenth of its brick** | not run | | 30.6 / 38.3 | 1.2% | 1,070 | not counted |
 
 The last row is a loss here, and we keep it. A real task has costs that do not shrink with it, such as a seek, and these runs have none. After many tasks of one block, a whole region would have seemed 512 times too dear, and frames would have been refused.
-A fit of both terms by each holder would be better. The simulator's reading is in proportion to the blocks by construction, so it flatters this change. **It has not been timed on real holders with large blocks.**
+A fit of both terms by each holder would be better. The simulator's reading is in proportion to the blocks by construction, so it flatters this change. **It has not been timed on real holders with large blocks.** One run of 30 frames on nine, with blocks of 128³, refused none.
+
+## On real nodes, no gain has been shown
+
+We ran the quarter of the crowd again, on eight cores of a machine that was building and testing. No run had a violation, a refusal or a hole.
+
+| seed | scheduler | headline / median, dB | first picture; drag, p95, ms | holders' cores | what else happened |
+|---|---|---|---|---|---|
+| 8 | old | 15.1 / 24.0 | 492; 271 | 3.4 | a load of about 85 on 32 cores |
+| 8 | new | 15.6 / 24.4 | 573; 335 | 3.5 | the same, and holders were converting their packs from the old run |
+| 7 | old | 14.4 / 23.8, and 16.1 / 25.1 | 513; 302, and 431; 236 | 3.6 | a load of about 40 |
+| 7 | new | 12.7 / 22.3 | 1,015; 579 | 2.8 | a load of 177, and compilers on those eight cores just afterwards |
+
+The simulator promises 2 dB of median here. Holders yield to other programs, and in the last run the fastest used 53% of their allowance where they had used 88%. So these runs show neither a gain nor that there is no loss.
+The new builds also have other changes. **Time them in turn on an idle machine before trusting the tables above.**
 
 ## Tried and left
 

@@ -150,7 +150,7 @@ struct LargeBricks {
   }
 };
 
-// What it has lately taken to get bricks of one class, for each byte that the whole brick has as floats.
+// What it has lately taken to get bricks of one class, for each of their costed_bytes: see drawn_bytes.h.
 struct ReadCost {
   float disk_s = 0, effort = 0;
   float misses = 0;  // The share of the bricks that took the disk at all.
