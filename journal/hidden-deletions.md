@@ -63,6 +63,9 @@ The model test met this at seed 1,607. We first called it a limit, whose twin wa
 
 So the catalog lists its generations, and a holder notes the present one before it takes blocks of a dataset. A deletion drops nothing on a holder whose generation the catalog lacks. It hides the dataset instead.
 
+A second model broke the first version with a third set of images. Repair had copied the hidden dataset in a generation that came after the deletion, and those images listed that generation too.
+Our proof had assumed that a dataset takes blocks only before its deletion, which is false of a hidden one. A deletion now covers only the generations that were listed when it was made.
+
 | question | chosen | not chosen |
 |---|---|---|
 | When does a holder note it? | With its first description, and before its first block in each generation. | At every cold start, for every dataset. That is a synced write for each dataset on each holder, while users wait. |

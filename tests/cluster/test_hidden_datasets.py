@@ -228,6 +228,37 @@ def test_a_deletion_in_old_images_drops_no_later_upload(start_cluster: StartClus
     await_no_blocks(cluster.holders)
 
 
+def test_nor_once_repair_has_made_that_uploads_copies_again(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=6)
+    noise, first, others = Noise(cluster, side=2), cluster.holders[:3], cluster.holders[3:]
+    await_recovery(cluster)
+    take_images(cluster, "before")
+    delete_without(cluster, others)
+    take_images(cluster, "after")
+    put_images_back(cluster, others, "before")
+    write_off(cluster, first, "--power-cut")
+    assert noise.put(0) == 200
+    put_images_back(cluster, first, "after")
+    write_off(cluster, others, "--power-cut")
+    take_images(cluster, "third")  # They have the deletion, and the generation of the repair.
+
+    only_these_run(cluster, cluster.holders)
+    cluster.run("recover")
+    wait_for(lambda: hidden_names(cluster) == ["noise"], "the hiding")
+    for holder in others:
+        holder.wipe()
+        holder.restart()
+        wait_for(lambda: sum(block_bytes_on(each) > 0 for each in cluster.holders) == 3, "the repair")
+        await_audits(cluster)
+
+    put_images_back(cluster, cluster.holders, "third")
+    cluster.run("recover")
+    await_audits(cluster)
+    assert hidden_names(cluster) == ["noise"]
+    cluster.run("hidden keep", "noise")
+    assert noise.get(0).status == 200
+
+
 def test_keeping_a_dataset_overrules_no_later_deletion(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=3)
     noise = Noise(cluster, side=1).put_all()

@@ -55,8 +55,9 @@ bool is_deleted_for_good(const Directory& directory, DatasetId dataset) {
 }
 
 bool may_predate(const Directory& directory, const record::Deletion& deletion, uint64_t generation) {
-  return generation != 0 && !directory.generations.contains(generation) &&
-         std::ranges::count(deletion.earlier_generations(), generation) == 0;
+  const auto listed = directory.generations.find(generation);
+  const bool was_listed = listed != directory.generations.end() && listed->second <= deletion.last_generation();
+  return generation != 0 && !was_listed && std::ranges::count(deletion.earlier_generations(), generation) == 0;
 }
 
 bool is_forgotten(const Directory& directory, const record::Deletion& deletion) {
@@ -73,13 +74,20 @@ void plan_forgetting(const DatasetEntry& dataset, Txn& txn) {
     txn.deletes.push_back(KeyRange::under(keys::of(table, dataset.id)));
 }
 
-void plan_deleting(const Directory& directory, DatasetId dataset, const std::set<uint64_t>& seen, Txn& txn) {
-  record::Deletion deletion = deletion_of(dataset, random_id());
+record::Deletion final_deletion(const Directory& directory, DatasetId dataset, uint64_t id,
+                                const std::set<uint64_t>& seen) {
+  record::Deletion deletion = deletion_of(dataset, id);
   deletion.set_epoch(directory.epoch);
+  for (const auto& [generation, began] : directory.generations)
+    deletion.set_last_generation(std::max(deletion.last_generation(), began));
   for (const uint64_t generation : seen) {
     if (may_predate(directory, deletion, generation)) deletion.add_earlier_generations(generation);
   }
-  put(keys::kDeleted, deletion, txn);
+  return deletion;
+}
+
+void plan_deleting(const Directory& directory, DatasetId dataset, const std::set<uint64_t>& seen, Txn& txn) {
+  put(keys::kDeleted, final_deletion(directory, dataset, random_id(), seen), txn);
   remove_records(directory, dataset, txn);
 }
 

@@ -6,7 +6,8 @@
 // dataset overrules that deletion and no later one.
 //
 // Old images of the catalog can bring back a final deletion after the dataset has taken uploads in a generation that
-// they know nothing of. So a holder notes the generation before it takes blocks, and such a deletion only hides those.
+// they know nothing of. So a holder notes the generation before it takes blocks, and a deletion that did not come after
+// that generation only hides those.
 #pragma once
 
 #include "catalog/records/replica.h"
@@ -15,6 +16,10 @@ namespace dlvr {
 
 // One that was found, and is not final.
 record::Deletion deletion_of(DatasetId dataset, uint64_t id);
+
+// An admin's, which comes after all the generations that the catalog lists, and those that are `seen`.
+record::Deletion final_deletion(const Directory& directory, DatasetId dataset, uint64_t id,
+                                const std::set<uint64_t>& seen);
 
 // Whether the dataset is deleted or hidden.
 inline bool has_deletion(const Directory& directory, DatasetId dataset) {
@@ -36,7 +41,7 @@ std::string own_name(const DatasetEntry& dataset);
 
 // Takes a dataset and its blocks off the record. That is no deletion, so a recovery finds them again.
 void plan_forgetting(const DatasetEntry& dataset, Txn& txn);
-// For an admin's deletion, which comes after all the generations that are `seen`.
+// For an admin's deletion.
 void plan_deleting(const Directory& directory, DatasetId dataset, const std::set<uint64_t>& seen, Txn& txn);
 // For a forgotten one. Gives the revocation to record if it hides a dataset that is on record.
 std::optional<record::Revocation> plan_hiding(const Directory& directory, const record::Deletion& deletion, Txn& txn);

@@ -167,7 +167,7 @@ void Directory::apply(const KeyValue& change) {
   } else if (change.key == keys::kGeneration) {
     generation = std::strtoull(change.value.c_str(), nullptr, 10);
   } else if (change.key.starts_with(keys::kGenerations)) {
-    generations.insert(std::strtoull(change.key.c_str() + keys::kGenerations.size(), nullptr, 10));
+    generations[std::strtoull(change.key.c_str() + keys::kGenerations.size(), nullptr, 10)] = revision;
   } else if (change.key == keys::kUnadopted) {
     is_unadopted = !change.deleted;
   } else if (change.key == keys::kEpoch) {

@@ -65,7 +65,8 @@ struct Directory {
   Revision recovering_revision = 0, recovered_revision = 0;
   bool is_lost = false, has_names_in_doubt = false, is_unadopted = false;
   uint64_t generation = 0, epoch = 0;
-  std::set<uint64_t> generations, epochs;
+  std::map<uint64_t, Revision> generations;  // When each began.
+  std::set<uint64_t> epochs;
   std::set<DatasetId> sealed;                        // See keys::kSealed.
   std::optional<std::set<std::string>> holder_list;  // See keys::kHolderList.
   std::set<std::string> adopted;

@@ -234,9 +234,9 @@ class History {
     const DatasetId id = one_of(catalog_.datasets).first;
     if (directory_.recovering && !verdict().reaches_stayers && !directory_.hidden.contains(id)) return;
     if (directory_.hidden.contains(id) && draw(2) == 0) return keep(id);
-    record::Deletion& deletion = directory_.deleted[id] = deletion_of(id, step_);
-    deletion.set_epoch(directory_.epoch);
-    for (const HolderId holder : up()) deletion.add_earlier_generations(holders_[holder].notes[id].generation);
+    std::set<uint64_t> seen;
+    for (const HolderId holder : up()) seen.insert(holders_[holder].notes[id].generation);
+    directory_.deleted[id] = final_deletion(directory_, id, step_, seen);
     directory_.hidden.erase(id);
     catalog_.datasets.erase(id);
     std::erase_if(catalog_.blocks, [id](const auto& entry) { return entry.first.first == id; });
@@ -452,7 +452,7 @@ class History {
   void recover_deletion(record::Deletion deletion) {
     const DatasetId id = deletion.dataset();
     if (rule_ == OldRule::recovered_deletion_destroys) {
-      deletion.set_epoch(directory_.epoch);
+      deletion = final_deletion(directory_, id, deletion.id(), {});
       catalog_.datasets.erase(id);
     }
     if (catalog_.datasets.contains(id)) show_sign(&catalog_.datasets.at(id));

@@ -178,5 +178,12 @@ TEST_F(Verdicts, NamesWaitForHalfOfTheHoldersUnlessTheyHadGoneBefore) {
   EXPECT_TRUE(after_cold_start().knows_names);
 }
 
+TEST_F(Verdicts, ThoseThatAreUpMayAllHaveLeftIfThreeGroupsAreAway) {
+  start(9, 3);
+  EXPECT_FALSE(after_cold_start().reaches_stayers);
+  start(9, 2);
+  EXPECT_TRUE(after_cold_start().reaches_stayers);
+}
+
 }  // namespace
 }  // namespace dlvr
