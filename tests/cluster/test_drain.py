@@ -215,7 +215,10 @@ def move_a_copy_since_the_back_up(cluster: Cluster) -> None:
 
 
 def test_spare_copies_stay_until_a_catalog_that_went_back_is_recovered(start_cluster: StartCluster) -> None:
-    """Either copy may be the spare one: h4's goes on record in place of h1's if h4 has less than its share."""
+    """Either copy may be the spare one: h4's goes on record in place of h1's if h4 has less than its share.
+
+    In the opposite case, h1 is given a copy of h4's other block.
+    """
     cluster = start_cluster(*NO_REPAIR)
     move_a_copy_since_the_back_up(cluster)
     one = block_bytes_on(cluster.node("h4"))
@@ -225,15 +228,20 @@ def test_spare_copies_stay_until_a_catalog_that_went_back_is_recovered(start_clu
     def stored() -> list[float]:
         return [block_bytes_on(cluster.node(name)) for name in ("h1", "h4")]
 
-    before = [one, 2 * one]
+    def packs() -> list[set[bytes]]:
+        return [{pack.read_bytes() for pack in cluster.node(name).dir.glob("*.blocks")} for name in ("h1", "h4")]
+
+    before = packs()
+    assert [len(each) for each in before] == [1, 2]
     put_images_back(cluster, [cluster.node("h3")])
     wait_for(lambda: records(cluster.catalog[0], LOST), "its sign")
     only_these_run(cluster, cluster.holders[:5])
     Noise(cluster, side=3, name="swept").put_all()
-    assert stored()[1] > before[1]
+    assert stored()[1] > 2 * one
     cluster.run("dataset delete", "swept")
-    wait_for(lambda: all(map(operator.le, stored(), before)), "a sweep")
-    assert stored() == before
+    wait_for(lambda: all(each <= before[1] for each in packs()), "a sweep")
+    assert all(map(operator.ge, packs(), before))
+    assert stored() in ([one, 2 * one], [2 * one, 2 * one])
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: sum(stored()) < 3 * one, "the spare copy to go")
     assert sum(stored()) == 2 * one
