@@ -31,6 +31,11 @@ One page for each key design decision: the problem, the options with their numbe
 | | [unwanted-work](unwanted-work.md) | What ends the work for a view that nobody waits for? |
 | speed | [ray-caster](ray-caster.md) | How are rays cast? |
 | | [rounding](rounding.md) | When is single precision not enough? |
+| | [fewer-bits](fewer-bits.md) | How few bits of a voxel does a view need, and how are they stored? |
+| | [cold-bricks](cold-bricks.md) | How near can a cold block come to its roofline? |
+| | [cache-of-parts](cache-of-parts.md) | How does a close view get more than three holders? |
+| | [drawing-any-box](drawing-any-box.md) | How are parts and refined leaves ranked and drawn? |
+| | [sketches-in-a-crowd](sketches-in-a-crowd.md) | What do a crowd's holders spend their time on? |
 | | [error-budget](error-budget.md) | How is the margin of one level shared? |
 | | [beams](beams.md) | How much can neighbouring rays share? |
 | | [partial-images](partial-images.md) | How are they packed, and how precisely? |
@@ -57,6 +62,7 @@ One page for each key design decision: the problem, the options with their numbe
 | storage | [store](store.md) | How does a holder keep its blocks? |
 | | [placement](placement.md) | Which holders get which blocks? |
 | | [index-of-boxes](index-of-boxes.md) | How do blocks, parts, regions and leaves share one index? |
+| | [storing-trees](storing-trees.md) | How is a refined timestep made as durable as its blocks? |
 | | [regions](regions.md) | Which get the coarse copies, and who builds them? |
 | | [catalog](catalog.md) | What goes in etcd, and how does repair avoid races? |
 | | [evidence](evidence.md) | What may destroy a copy, and who checks the catalog? |
@@ -99,6 +105,9 @@ One page for each key design decision: the problem, the options with their numbe
 | | [yt-cells](yt-cells.md) | Why does `from_yt` take no covering grid? |
 | | [structure-not-values](structure-not-values.md) | What tells a loader that a file is unfinished? |
 | | [yt-defaults](yt-defaults.md) | What does `from_yt` do when it is told nothing? |
+| | [loading-meshes](loading-meshes.md) | How does a mesh become leaves? |
+| | [numbers-from-leaves](numbers-from-leaves.md) | How are refined datasets read, summed and derived? |
+| | [seeing-a-refined-mesh](seeing-a-refined-mesh.md) | How are bits, parts and meshes checked and shown? |
 | | [small-spherical-cells](small-spherical-cells.md) | How does a star keep its core? |
 | | [periodic-axes](periodic-axes.md) | How do spheres reach across a periodic face? |
 | | [faint-bins](faint-bins.md) | What becomes of bins below float32's range? |
