@@ -80,3 +80,18 @@ With blocks of 32³ on 72 holders and 98 frames, it gave 42.8 and 42.0 dB, again
 
 Refined datasets have no bundles, though bundles go by leaf ids and would suit them. The simulator has none either. Nothing was run with cold disks or on more than 48 holders.
 The planner learns that fewer bits buy more holders only by trying a plan and finding it late, so a plan that just fits with every bit stays on three holders.
+
+## In turn against 0.5.0
+
+The whole workload of close views ran on a machine of its own, straight after loading, without AVX-512. `459b65a5` has fewer bits, half-words, parts and their cache. No promise was broken.
+
+| seed | build | headline / median, dB | frames under 30 dB | first picture, ms (p95) | seconds that the cores waited for their host |
+|---|---|---|---|---|---|
+| 20521 | `1649f911` | 20.9 / 35.6 | 26.7% | 145 | 1 |
+| | `459b65a5` | 27.7 / 48 | 1.7% | 117 | 1 |
+| 20522 | `1649f911` | 20.7 / 35.3 | 26.2% | 112 | 1 |
+| | `459b65a5` | 25.8 / 46.3 | 4.2% | 131 | 429 |
+| 20523 | `1649f911` | 21.1 / 39.8 | 15.4% | 115 | 163 |
+| | `459b65a5` | 35.5 / 48 | none | 93 | 1 |
+
+The median meets its goal of 47 dB in two runs, and the headline misses 40 in all three. A few very poor frames now decide it. We have not yet looked at which they are, or at whether the cache was whole when the runs began.

@@ -122,3 +122,18 @@ Other fields had 512³ voxels on nine holders, with disks of 10 MB/s, 5 MB of ca
 
 Only one reached 38 dB. The thin shells kept the processors busy and left the disks idle. The noise fills every tile, so its disks were three quarters busy. The signed field's worst frames took 4 bits where 6 were due.
 These runs came before the bound for thin layers. A later build had 38.1 dB for that field, and 40.8 with both the bound and bricks of half-words, when none of its eight worst frames was of shells with 4 bits.
+
+## In turn against 0.5.0
+
+The whole scale model ran on a machine of its own: 48 holders, three timesteps of 1024³, and no AVX-512. `cfac9da9` has fewer bits, ranked parts and the cure for steep bricks, but not yet the cache of parts or bricks of half-words. No promise was broken.
+
+| seed | build | headline / median, dB | frames under 30 dB | first picture, ms (p95) | gap in a drag, ms (p95) | seconds that the cores waited for their host |
+|---|---|---|---|---|---|---|
+| 20411 | `1649f911` | 28.1 / 42.8 | 3.3% | 69 | 109 | 70 |
+| | `cfac9da9` | 46.8 / 48 | none | 87 | 147 | 41 |
+| 20412 | `1649f911` | 25.0 / 43.0 | 4.5% | 88 | 134 | 24 |
+| | `cfac9da9` | 47.1 / 48 | none | 130 | 156 | 407 |
+| 20413 | `1649f911` | 27.2 / 41.8 | 5.7% | 102 | 139 | 260 |
+| | `cfac9da9` | 47.4 / 48 | none | 129 | 150 | 1,200 |
+
+First pictures came later in all three pairs, also in the one whose host was calm. We have not looked for the cause.
