@@ -104,6 +104,14 @@ Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
   });
   node.router().serve<wire::Join, wire::Joined>(Role::holder,
                                                 [this](auto request) { return join(std::move(request)); });
+  node.router().serve<wire::LocateHolder, wire::Source>(
+      Role::holder, [this](Incoming<wire::LocateHolder> call) -> Async<Parcel<wire::Source>> {
+        const Member* member = call.message.holder() <= UINT16_MAX ? find(call.message.holder()) : nullptr;
+        if (!member || member->revoked || !member->is_live())
+          throw Fault(FaultKind::unavailable, "not_live", "that holder is not live");
+        Parcel<wire::Source> reply{source(member->id())};
+        co_return reply;
+      });
   spawn(node.loop(), poll_rooms());
   spawn(node.loop(), send_holders_to_new_catalog());
 }

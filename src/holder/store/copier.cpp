@@ -71,14 +71,17 @@ Fault Copier::no_source() {
   return {FaultKind::unavailable, "no_source", "no holder could give the blocks that it needs"};
 }
 
-Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order, std::stop_token stop) {
+Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order, std::stop_token stop, const Upload* upload) {
   wire::Lacking lacking;
   if (order.wanted().empty()) co_return lacking;
   const TimestepKey of = from_wire(order.wanted(0).blocks().of());
   const BlockTree tree = tree_from_wire(order.geometry());
   Store& store = workers_.store;
-  const auto save = [&](std::span<const NewItem> items) { store.put(of, tree, items, Clock::now(), workers_.pace); };
-  const Gathering gathering{tree, 0, order.grant(), stop, check_index, save, order.hashes()};
+  const auto save = [&](std::span<const NewItem> items) {
+    if (upload) require_not_stopped(stop);
+    store.put(of, tree, items, Clock::now(), workers_.pace);
+  };
+  const Gathering gathering{tree, 0, order.grant(), stop, check_index, save, order.hashes(), upload};
   const auto fetch_set = [&](size_t n) -> Async<> {
     const wire::SourcedBlocks& set = order.wanted(n);
     std::vector<BlockKey> keys = keys_within(set.blocks(), of, tree);
@@ -245,11 +248,12 @@ Async<std::vector<BlockKey>> Copier::gather_batch(const Gathering& gathering, st
   request.set_finest(gathering.finest);
   request.set_coarsest(kCoarsest);
   request.set_grant(gathering.grant);
+  if (gathering.upload) request.set_pass(gathering.upload->pass);
   const uint64_t bytes = keys.size() * block_bytes(gathering.tree.geometry(), gathering.finest);
   const uint64_t peak_bytes = bytes + bytes / keys.size();  // One at a time is decoded.
   const auto room = co_await memory_.take(peak_bytes);
   require_not_stopped(gathering.stop);
-  const auto answer = co_await read(source, request, bytes);
+  const auto answer = co_await read(source, request, bytes, gathering.upload);
   if (!answer) co_return keys;
   const auto excess = co_await memory_.take_excess(peak_bytes);
   const auto take = [&] { take_wanted(gathering, *answer, keys); };
@@ -258,8 +262,10 @@ Async<std::vector<BlockKey>> Copier::gather_batch(const Gathering& gathering, st
 }
 
 Async<std::optional<Parcel<wire::BlockCopies>>> Copier::read(const wire::Source& source,
-                                                             const wire::ReadBlocks& request, uint64_t bytes) {
-  if (source.name() != endpoint_.identity().name) co_return co_await ask<wire::BlockCopies>(source, request, bytes);
+                                                             const wire::ReadBlocks& request, uint64_t bytes,
+                                                             const Upload* upload) {
+  if (source.name() != endpoint_.identity().name)
+    co_return co_await ask<wire::BlockCopies>(source, request, bytes, upload);
   try {
     const auto read_own = [&] { return read_blocks(workers_.store, request, workers_.pace); };
     co_return co_await workers_.read(read_own);
@@ -270,9 +276,11 @@ Async<std::optional<Parcel<wire::BlockCopies>>> Copier::read(const wire::Source&
 }
 
 template <class Reply>
-Async<std::optional<Parcel<Reply>>> Copier::ask(const wire::Source& source, const Protobuf& request, uint64_t bytes) {
+Async<std::optional<Parcel<Reply>>> Copier::ask(const wire::Source& source, const Protobuf& request, uint64_t bytes,
+                                                const Upload* upload) {
   try {
     const ConnectionPtr connection = co_await dial_source(endpoint_, source);
+    const std::shared_ptr<void> watched = upload ? upload->watch(connection, bytes) : nullptr;
     co_return co_await connection->scavenge<Reply>(request, patience_for(bytes));
   } catch (const Fault& fault) {
     spdlog::info("could not copy from {}: {}", source.name(), fault.what());
@@ -280,6 +288,7 @@ Async<std::optional<Parcel<Reply>>> Copier::ask(const wire::Source& source, cons
   }
 }
 
-template Async<std::optional<Parcel<wire::PartCopies>>> Copier::ask(const wire::Source&, const Protobuf&, uint64_t);
+template Async<std::optional<Parcel<wire::PartCopies>>> Copier::ask(const wire::Source&, const Protobuf&, uint64_t,
+                                                                    const Upload*);
 
 }  // namespace dlvr

@@ -15,8 +15,19 @@ class Copier {
   Copier(Endpoint& endpoint, StorageWorkers& workers, NewBlockRoom& memory)
       : endpoint_(endpoint), workers_(workers), memory_(memory) {}
 
+  // Is told of the connection for each read. Its result is held until that has ended.
+  using Watch = std::function<std::shared_ptr<void>(ConnectionPtr, uint64_t bytes)>;
+
+  // For blocks whose upload is under way. They are read with a pass, and none is saved after a stop.
+  struct Upload {
+    std::string pass;
+    Watch watch;
+  };
+
+  static Fault no_source();
+
   // After a stop they ask no source for more. What is on its way is still saved, so the next order finds it done.
-  Async<wire::Lacking> fetch(const wire::FetchBlocks& order, std::stop_token stop);
+  Async<wire::Lacking> fetch(const wire::FetchBlocks& order, std::stop_token stop, const Upload* upload = nullptr);
   Async<> build(const wire::BuildRegion& order, std::stop_token stop);
   Async<> copy(const wire::CopyRegion& order, std::stop_token stop);
   Async<wire::MadeBlocks> duplicate(const wire::CopyBlocks& order, std::stop_token stop);
@@ -31,10 +42,9 @@ class Copier {
     std::function<void(const CodedCopy&, BlockId, const Voxels&)> take_level;  // A Fault from it rejects the copy.
     std::function<void(std::span<const NewItem>)> take_batch;
     google::protobuf::Map<uint32_t, std::string> hashes;  // Those that it must match too.
+    const Upload* upload = nullptr;
   };
   using Sources = google::protobuf::RepeatedPtrField<wire::Source>;
-
-  static Fault no_source();
 
   Async<> build_bundle(const wire::BuildRegion& order, std::stop_token stop);
   Async<> copy_bundle(const wire::CopyRegion& order, std::stop_token stop);
@@ -52,11 +62,12 @@ class Copier {
 
   // These give nothing if the source fails in any way. The first two also take this holder as the source.
   Async<std::optional<Parcel<wire::BlockCopies>>> read(const wire::Source& source, const wire::ReadBlocks& request,
-                                                       uint64_t bytes);
+                                                       uint64_t bytes, const Upload* upload);
   Async<std::optional<Parcel<wire::PartCopies>>> cut(const wire::Source& source, const wire::CutPart& request,
                                                      uint64_t bytes);
   template <class Reply>
-  Async<std::optional<Parcel<Reply>>> ask(const wire::Source& source, const Protobuf& request, uint64_t bytes);
+  Async<std::optional<Parcel<Reply>>> ask(const wire::Source& source, const Protobuf& request, uint64_t bytes,
+                                          const Upload* upload = nullptr);
 
   Endpoint& endpoint_;
   StorageWorkers& workers_;

@@ -28,7 +28,7 @@ Async<> LoaderHeartbeat::run(Duration period) {
     const Time since = Clock::now();
     co_await sleep_for(period);
     const auto has_sent = [&](const ConnectionPtr& loader) { return loader->last_heard() > since; };
-    if (stored_at_ < since && pacing_ == 0 && std::ranges::none_of(loaders_, has_sent)) continue;
+    if (progressed_at_ < since && pacing_ == 0 && std::ranges::none_of(loaders_, has_sent)) continue;
     for (const ConnectionPtr& loader : loaders_) loader->send(wire::TakingBlocks());
   }
 }

@@ -15,7 +15,7 @@ class LoaderHeartbeat {
  public:
   explicit LoaderHeartbeat(Endpoint& endpoint, Duration period = std::chrono::seconds(4));
 
-  void note_stored() { stored_at_ = Clock::now(); }
+  void note_progress() { progressed_at_ = Clock::now(); }
   // The same pace, but a thread that waits in it counts as taking blocks: it waits for the processor, not the disk.
   std::function<void()> counting(std::function<void()> pace);
 
@@ -23,7 +23,7 @@ class LoaderHeartbeat {
   Async<> run(Duration period);
 
   std::set<ConnectionPtr> loaders_;
-  Time stored_at_;
+  Time progressed_at_;
   std::atomic<int> pacing_ = 0;
 };
 

@@ -21,7 +21,7 @@ TEST_F(LoaderHeartbeatTest, AWaitingLoaderHearsOfAHolderOnlyWhileItTakesBlocks) 
   run(sleep_for(20 * kPeriod));
   EXPECT_LE(heartbeats, 1);  // For the connection itself.
   run_until([&] {
-    heartbeat.note_stored();
+    heartbeat.note_progress();
     return heartbeats > 5;
   });
 }

@@ -15,6 +15,7 @@
 #include "holder/store/loader_heartbeat.h"
 #include "holder/store/lost_token_notes.h"
 #include "holder/store/part_copies.h"
+#include "holder/store/passing.h"
 #include "holder/store/revocation_board.h"
 #include "holder/store/scrub.h"
 #include "holder/store/withdrawals.h"
@@ -32,6 +33,13 @@ wire::CopiesLost lost_notice(std::span<const BlockKey> keys) {
   wire::CopiesLost notice;
   for (const BlockKey& key : keys) add_key(*notice.add_blocks(), key);
   return notice;
+}
+
+wire::BlockSet blocks_in(const wire::PutBlocks& put) {
+  wire::BlockSet blocks;
+  for (const wire::BlockCopy& copy : put.copies())
+    add_key(blocks, {from_wire(put.of()), copy.block(), fingerprint_of(checksums_from_wire(copy.checksums()))});
+  return blocks;
 }
 
 // Work that has waited for the disk is not begun if nobody waits for it any more.
@@ -56,11 +64,14 @@ class StorageService::Parts {
         cutter_(store, pace),
         workers_(store, heartbeat_.counting(std::move(pace))),
         copier_(node.endpoint(), workers_, copies_),
+        passes_(node.loop()),
+        taker_(copier_, heartbeat_, gateways_),
         evidence_(node, workers_),
         withdrawals_(node.loop(), workers_, evidence_.marks()),
         lost_tokens_(node, workers_, writers_, evidence_.folder()),
         watch_(node, store, std::move(start_again)) {
     serve({Role::gateway, Role::anonymous}, &Parts::put);
+    serve({Role::gateway, Role::anonymous}, &Parts::take);
     serve({Role::gateway, Role::holder}, &Parts::read, Lane::bulk);
     serve({Role::gateway, Role::holder}, &Parts::cut, Lane::bulk);
     node.router().on<wire::StopCutting>(Role::holder, [this](const Incoming<wire::StopCutting>& in) {
@@ -130,18 +141,36 @@ class StorageService::Parts {
     if (only_shows_grant) co_return stored();
     if (queued_put_bytes_ > kMaxQueuedPutBytes)
       throw Fault(FaultKind::over_limit, "busy", "the holder's disk is behind");
-    if (call.from->peer().role != Role::gateway) withdrawals_.expect(call.from, call.message);
+    const wire::BlockSet blocks = blocks_in(call.message);
+    if (call.from->peer().role != Role::gateway) withdrawals_.expect(call.from, blocks);
     queued_put_bytes_ += call.attachment.size();
     const std::shared_ptr<void> dequeue(nullptr, [&](void*) { queued_put_bytes_ -= call.attachment.size(); });
     const auto work =
         unless_stopped(call.stop, [&] { put_blocks(store_, call.message, call.attachment.bytes(), workers_.pace); });
     co_await workers_.write(work);
-    heartbeat_.note_stored();
+    heartbeat_.note_progress();
+    Parcel<wire::Stored> reply = stored();
+    if (call.message.wants_pass()) reply.message.set_pass(passes_.issue(blocks));
+    co_return reply;
+  }
+
+  Async<Parcel<wire::Stored>> take(Incoming<wire::TakeBlocks> call) {
+    const wire::TakeBlocks& order = call.message;
+    co_await require_right(call.from, order.grant(), order.blocks().of(), wire::StorageGrant::PUT,
+                           BlockTree::digest_of(order.geometry().splits()));
+    if (call.from->peer().role != Role::gateway) withdrawals_.expect(call.from, order.blocks());
+    co_await taker_.take(order, call.stop);
+    taken_blocks_ += order.blocks().blocks_size();
     co_return stored();
   }
 
   Async<Parcel<wire::BlockCopies>> read(Incoming<wire::ReadBlocks> call) {
-    co_await require_right(call, call.message.blocks().of(), wire::StorageGrant::READ);
+    if (call.message.pass().empty()) {
+      co_await require_right(call, call.message.blocks().of(), wire::StorageGrant::READ);
+    } else {
+      passes_.require(call.message.pass(), call.message.blocks());
+      co_await writers_.require_unrevoked(call.from, wire::StorageGrant());
+    }
     const auto work = unless_stopped(call.stop, [&] { return read_blocks(store_, call.message, workers_.pace); });
     co_return co_await answers_.admit(call.from, bytes_to_read(store_, call.message), workers_.read(work));
   }
@@ -271,6 +300,8 @@ class StorageService::Parts {
         "dlvr_stored_bytes", stored_help, [this] { return evidence_.set_aside_bytes(); }, R"(kind="set_aside")");
     metrics.gauge("dlvr_stored_bytes", stored_help, region_bytes, R"(kind="regions")");
     metrics.gauge("dlvr_stored_bytes", stored_help, [this] { return store_.usage().part_bytes; }, R"(kind="parts")");
+    metrics.gauge("dlvr_taken_blocks", "Blocks of uploads that other holders have passed on to it since the start.",
+                  [this] { return taken_blocks_; });
     metrics.gauge("dlvr_room_bytes", "What the holder can still take.", [this] { return store_.room_bytes(); });
     metrics.gauge("dlvr_damaged_copies", "Copies found damaged or gone since the start.",
                   [this] { return store_.usage().damaged_copies; });
@@ -290,13 +321,16 @@ class StorageService::Parts {
   CutService cutter_;
   StorageWorkers workers_;
   Copier copier_;
+  std::set<ConnectionPtr> gateways_;
+  Passes passes_;
+  Taker taker_;
   EvidenceService evidence_;
   Withdrawals withdrawals_;
   LostTokenNotes lost_tokens_;
   DiskWatch watch_;
   RevocationBoard revocations_{Clock::now()};
-  std::set<ConnectionPtr> gateways_;
   size_t queued_put_bytes_ = 0;
+  uint64_t taken_blocks_ = 0;
 };
 
 StorageService::StorageService(Node& node, Store& store, Pace pace, std::function<void()> start_again)

@@ -13,6 +13,7 @@
 #include "holder/store/copier.h"
 #include "holder/store/note_file.h"
 #include "holder/store/sample_parts.h"
+#include "image/packing/block_packer.h"
 
 namespace dlvr {
 namespace {
@@ -152,6 +153,97 @@ TEST_F(StorageServiceTest, OthersThanGatewaysNeedTheRightGrantAndCannotDrop) {
   EXPECT_EQ(a.store.blocks(), batch.keys);
   call(gateway, a, drop);
   EXPECT_THAT(a.store.blocks(), IsEmpty());
+}
+
+class PassingTest : public StorageServiceTest {
+ protected:
+  // The gateway knows one holder, by any number.
+  PassingTest() {
+    gateway.router().serve<wire::LocateHolder, wire::Source>(Role::holder, [this](auto) -> Async<Parcel<wire::Source>> {
+      Parcel<wire::Source> reply{giver};
+      co_return reply;
+    });
+  }
+
+  static BlockBatch batch_of(const std::vector<BlockId>& blocks) {
+    BlockBatch batch(kSampleTimestep, kSampleGeometry);
+    for (const BlockId block : blocks) batch.add(block, sample_levels(block));
+    return batch;
+  }
+
+  // Gives the order to take them from `a`.
+  wire::TakeBlocks give(const std::vector<BlockId>& blocks) {
+    BlockBatch batch = batch_of(blocks);
+    batch.put.set_grant(grant(wire::StorageGrant::PUT));
+    batch.put.set_wants_pass(true);
+    wire::TakeBlocks order = batch.order_to_take();
+    order.set_grant(batch.put.grant());
+    order.set_pass(call(client, a, batch.put, batch.voxels).message.pass());
+    return order;
+  }
+
+  void expect_undelivered(const wire::TakeBlocks& order) {
+    EXPECT_THAT([&] { call(client, b, order); }, testing::Throws<Fault>(testing::Field(&Fault::reason, "no_source")));
+    EXPECT_THAT(b.store.blocks(), IsEmpty());
+  }
+
+  wire::Source giver = a.source;
+};
+
+TEST_F(PassingTest, TakingNeedsTheRightToPut) {
+  wire::TakeBlocks order = give({3, 35});
+  const std::string good = order.grant();
+  const TimestepKey other{kSampleTimestep.dataset, 0};
+  for (const std::string& bad :
+       {std::string(), grant(wire::StorageGrant::READ), grant(wire::StorageGrant::PUT, other)}) {
+    order.set_grant(bad);
+    EXPECT_THAT([&] { call(client, b, order); }, fails_as(FaultKind::forbidden));
+  }
+  order.set_grant(good);
+  EXPECT_THAT([&] { call(loaned, b, order); }, fails_as(FaultKind::forbidden));
+  EXPECT_THAT(b.store.blocks(), IsEmpty());
+  call(client, b, order);
+  EXPECT_EQ(b.store.blocks(), a.store.blocks());
+  EXPECT_EQ(b.store.read(b.store.blocks()[1], 0).values, sample_levels(35)[0].values);
+}
+
+TEST_F(PassingTest, APassOpensOnlyItsOwnBlocksOnItsGiverToHolders) {
+  const wire::TakeBlocks order = give({3});
+  SampleBatch({4}).put_in(a.store);
+  SampleBatch({3}).put_in(c.store);
+  wire::ReadBlocks read;
+  *read.mutable_blocks() = order.blocks();
+  read.set_pass(order.pass());
+  EXPECT_EQ(call<wire::BlockCopies>(loaned, a, read).message.copies_size(), 1);
+  EXPECT_THAT([&] { call<wire::BlockCopies>(client, a, read); }, fails_as(FaultKind::forbidden));
+  EXPECT_THAT([&] { call<wire::BlockCopies>(loaned, c, read); }, fails_as(FaultKind::forbidden));
+  *read.mutable_blocks() = SampleBatch({3, 4}).set();
+  EXPECT_THAT([&] { call<wire::BlockCopies>(loaned, a, read); }, fails_as(FaultKind::forbidden));
+}
+
+TEST_F(PassingTest, VoxelsThatAreNotTheWritersAreNotTaken) {
+  wire::TakeBlocks order = give({3});
+  (*order.mutable_hashes())[3][0] ^= 1;  // As if the giver had forged others with the same fingerprint.
+  expect_undelivered(order);
+}
+
+TEST_F(PassingTest, AGiverThatIsDamagedOrGoneDeliversNothing) {
+  const wire::TakeBlocks order = give({3});
+  a.spoil_last_byte_of_each_pack();
+  expect_undelivered(order);
+  giver.set_name("gone");
+  expect_undelivered(order);
+}
+
+TEST_F(PassingTest, AGiverThatNeverAnswersIsGivenUp) {
+  loaned.router().serve<wire::ReadBlocks, wire::BlockCopies>(Role::holder,
+                                                             [](auto) -> Async<Parcel<wire::BlockCopies>> {
+                                                               co_await sleep_for(1h);
+                                                               co_return Parcel<wire::BlockCopies>();
+                                                             });
+  giver.set_name("loaned");
+  giver.set_address(loaned.listen("127.0.0.1:0", Role::holder));
+  expect_undelivered(give({3}));
 }
 
 TEST_F(StorageServiceTest, FetchesPastDeadAndDamagedSourcesAndTheDamageIsReported) {

@@ -5,10 +5,10 @@
 
 namespace dlvr {
 
-void Withdrawals::expect(const ConnectionPtr& loader, const wire::PutBlocks& put) {
+void Withdrawals::expect(const ConnectionPtr& loader, const wire::BlockSet& blocks) {
+  const std::vector<BlockKey> keys = from_wire(blocks);
   if (loaders_.insert(loader).second) loader->on_close([this, loader] { spawn(loop_, withdraw(loader)); });
-  for (const wire::BlockCopy& copy : put.copies()) {
-    const BlockKey key{from_wire(put.of()), copy.block(), fingerprint_of(checksums_from_wire(copy.checksums()))};
+  for (const BlockKey& key : keys) {
     if (!workers_.store.has(key)) unconfirmed_.try_emplace(key, loader.get());
   }
 }

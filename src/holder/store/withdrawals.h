@@ -19,7 +19,7 @@ class Withdrawals {
       : loop_(loop), workers_(workers), marks_(marks) {}
 
   // Before they are stored.
-  void expect(const ConnectionPtr& loader, const wire::PutBlocks& put);
+  void expect(const ConnectionPtr& loader, const wire::BlockSet& blocks);
 
   // These may be about to go on record, so none may have the mark, or get it.
   Async<> reinstate(const wire::BlockSet& blocks);

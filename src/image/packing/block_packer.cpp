@@ -50,6 +50,16 @@ void BlockBatch::add(BlockId block, BlockLevels levels) {
   blocks.push_back(packed);
 }
 
+wire::TakeBlocks BlockBatch::order_to_take() const {
+  wire::TakeBlocks order;
+  *order.mutable_geometry() = put.geometry();
+  for (const PackedBlock& packed : blocks) {
+    add_key(*order.mutable_blocks(), {from_wire(put.of()), packed.block, packed.fingerprint});
+    (*order.mutable_hashes())[packed.block].assign(packed.hash.data(), packed.hash.size());
+  }
+  return order;
+}
+
 Fingerprint fingerprint_block(const BlockTree& tree, BlockId block, const IndexBox& box,
                               std::span<const float> values) {
   const BlockLevels levels = cut_levels(tree, block, box, values);

@@ -31,6 +31,10 @@ wire::PackedBlock to_wire(const PackedBlock& packed);
 // Throws a Fault if it is malformed.
 PackedBlock from_wire(const wire::PackedBlock& message);
 
+// A batch of fewer coded bytes goes straight to all its holders. Passing it on would take a handshake and three more
+// round trips, to spare its sender next to nothing.
+constexpr size_t kLeastBytesToPass = 256 << 10;
+
 // Blocks of one timestep, cut into levels and summarised, as one call to a holder. Loaders and gateways both use it.
 struct BlockBatch {
   BlockBatch() = default;
@@ -39,6 +43,9 @@ struct BlockBatch {
   // `values` fills `box`, which holds the block with its margin.
   void add(BlockId block, const IndexBox& box, std::span<const float> values);
   void add(BlockId block, BlockLevels levels);
+
+  // What stands in for `put` once another holder has them. It lacks the grant, the giver and the pass.
+  wire::TakeBlocks order_to_take() const;
 
   BlockTree tree;
   wire::PutBlocks put;  // Without a grant.
