@@ -19,6 +19,7 @@ constexpr size_t kMostTiles = 1 << 15;
 
 // Tiles lie by their largest magnitude, falling, and those without data last. So a threshold selects one run.
 std::vector<uint16_t> order_of(std::span<const TileEntry> entries) {
+  if (entries.size() == 1) return {0};
   constexpr int kDigitBits = 8, kDigits = 4, kNumberBits = 16;
   const auto digit_of = [](uint64_t key, int place) -> uint8_t { return key >> (kNumberBits + kDigitBits * place); };
   std::vector<uint64_t> keys, sorted(entries.size());

@@ -15,12 +15,19 @@ constexpr size_t kQuicklyTouchedBytes = 2 << 20;
 
 // Fitting a decoded brick to a transfer function takes this share of the time that decoding it would.
 constexpr double kWarmShare = 0.05;
+// However small a brick is, that takes as long as decoding this much, and about as much memory.
+constexpr double kBytesPerBrick = 2 << 10;
+
+// Up to this size a brick takes little more memory than its tiles and their index would.
+constexpr size_t kTinyBrickBytes = 4 << 10;
 
 struct Decoded {
+  IndexBox voxels;  // Of the whole level.
+  uint64_t raw_checksum = 0;
+  std::shared_ptr<const Brick> brick;
+  // Null and empty if it has all the tiles.
   std::shared_ptr<const TileIndex> index;
   TileSelection depths;
-  std::shared_ptr<const Brick> brick;
-  bool is_whole = false;
 };
 
 ItemKey item_of(const BrickKey& key) {
@@ -35,10 +42,19 @@ IndexBox stored_voxels(const Job& job, const Fetch& fetch, Level level) {
 }
 
 // A task's geometry may not be the one that the copy was cut from, and a part may have fewer bits than it asks for.
-bool fits(const Store& store, const Job& job, const Fetch& fetch, const TileIndex& index) {
+bool fits(const Store& store, const Job& job, const Fetch& fetch, const IndexBox& voxels, uint64_t raw_checksum) {
   const BrickKey& key = fetch.key;
-  return index.grid().voxels() == stored_voxels(job, fetch, key.level) &&
-         (key.part == kWholeBlock || store.has_bits(item_of(key), key.level, index.raw_checksum(), key.bits));
+  return voxels == stored_voxels(job, fetch, key.level) &&
+         (key.part == kWholeBlock || store.has_bits(item_of(key), key.level, raw_checksum, key.bits));
+}
+
+bool fits(const Store& store, const Job& job, const Fetch& fetch, const TileIndex& index) {
+  return fits(store, job, fetch, index.grid().voxels(), index.raw_checksum());
+}
+
+void require_fit(const Store& store, const Job& job, const Fetch& fetch, const TileSet& tiles) {
+  if (!fits(store, job, fetch, tiles.index()))
+    throw Fault(FaultKind::not_found, "absent", "the copy has another geometry, or too few bits");
 }
 
 Geometry geometry_of(const Job& job, const Fetch& fetch) {
@@ -85,6 +101,10 @@ std::shared_ptr<const TileChooser> BrickReader::chooser_for(const Job& job, cons
   return chooser;
 }
 
+bool BrickReader::is_decoded_as_read(const Fetch& fetch) const {
+  return fetch.brick_bytes <= kTinyBrickBytes && fetch.key.bits == kEveryBit && !is_short_of_memory_;
+}
+
 bool BrickReader::is_worth_keeping(const Fetch& fetch) const {
   return fetch.is_large() && cache_.wants_decoded(fetch.key, std::max(whole_bytes(fetch), kLargeBrickBytes));
 }
@@ -117,64 +137,86 @@ void BrickReader::take_from_cache(const Job& job, const Fetch& fetch, Held& held
 }
 
 FetchState BrickReader::state_of(const Job& job, const Fetch& fetch, const Held& held) const {
-  if (held.brick) return {0, kWarmShare * whole_bytes(fetch)};
+  if (held.brick) return {0, kBytesPerBrick + kWarmShare * whole_bytes(fetch)};
   const bool is_kept = is_worth_keeping(fetch);
   if (job.keeps_decoded && !is_kept) return {0};
   if (!held.tiles) return {std::nullopt, 0, is_kept};
   const TileSet& tiles = *held.tiles;
   const bool is_through = covers(tiles.depths(), held.wanted) && !job.keeps_decoded;
   return {is_through ? 0 : std::max<size_t>(bytes_of(tiles.lacking(held.wanted)), 1),
-          1.0 * voxel_bytes(fetch.key.bits) * tiles.index().crop_to(held.wanted).count(), is_kept};
+          kBytesPerBrick + voxel_bytes(fetch.key.bits) * tiles.index().crop_to(held.wanted).count(), is_kept};
+}
+
+void BrickReader::take_decoded(const Job& job, const Fetch& fetch, Held& held) {
+  const std::optional<Loaded> kept = cache_.find(fetch.key, BrickForm::decoded);
+  if (!kept) return;
+  const auto& decoded = *static_cast<const Decoded*>(kept->data.get());
+  const auto serves = [&] { return covers(decoded.depths, choose(job, fetch, *decoded.index)); };
+  if (fits(store_, job, fetch, decoded.voxels, decoded.raw_checksum) &&
+      (!decoded.index || (!job.is_prefetch && serves())))
+    held.brick = decoded.brick;
 }
 
 FetchState BrickReader::look_up(const Job& job, Fetch& fetch) {
   const auto held = std::make_shared<Held>();
   fetch.workspace = held;
-  if (const std::optional<Loaded> kept = cache_.find(fetch.key, BrickForm::decoded)) {
-    const auto& decoded = *static_cast<const Decoded*>(kept->data.get());
-    const auto serves = [&] { return covers(decoded.depths, choose(job, fetch, *decoded.index)); };
-    if (fits(store_, job, fetch, *decoded.index) && (decoded.is_whole || (!job.is_prefetch && serves())))
-      held->brick = decoded.brick;
-  }
-  if (!held->brick) take_from_cache(job, fetch, *held);
+  take_decoded(job, fetch, *held);
+  if (!held->brick && !is_decoded_as_read(fetch)) take_from_cache(job, fetch, *held);
   return state_of(job, fetch, *held);
 }
 
 void BrickReader::read(ReadStep& step) {
-  const Job& job = *step.job;
-  const Fetch& fetch = *step.fetch;
-  Held& held = *static_cast<Held*>(fetch.workspace.get());
-  const ItemKey item = item_of(fetch.key);
-  const auto require_fit = [&](const TileSet& tiles) {
-    if (!fits(store_, job, fetch, tiles.index()))
-      throw Fault(FaultKind::not_found, "absent", "the copy has another geometry, or too few bits");
-  };
-  take_from_cache(job, fetch, held);
-  try {
-    if (!held.tiles) {
-      TileSet tiles = store_.open_tiles(item, fetch.key.level);
-      require_fit(tiles);
-      step.bytes =
-          tiles.depths().front() ? tiles.index().coded_bytes() : TileIndex::bytes_for(tiles.index().grid().voxels());
-      hold(job, fetch, std::move(tiles), held);
-    } else if (std::vector<TilePiece> pieces = held.tiles->lacking(held.wanted); !pieces.empty()) {
-      size_t count = 0;
-      while (count < pieces.size() && step.bytes < step.most_bytes) step.bytes += pieces[count++].size;
-      TileSet tiles = *held.tiles;
-      store_.read_tiles(item, fetch.key.level, std::span(pieces).first(count), tiles);
-      require_fit(tiles);
-      hold(job, fetch, std::move(tiles), held);
-    } else if (job.keeps_decoded) {
-      keep_decoded(job, fetch, held);
+  const Time until = Clock::now() + from_seconds(ReadStep::kSeconds);
+  Store::OpenPack last;
+  for (BrickRead* next = &step;; next = &step.further[step.further_read++]) {
+    const Job& job = *step.job;
+    Held& held = *static_cast<Held*>(next->fetch->workspace.get());
+    try {
+      is_decoded_as_read(*next->fetch) ? read_tiny(job, *next, last, held)
+                                       : read_tiles(job, *next, step.most_bytes, last, held);
+    } catch (const Fault& fault) {
+      spdlog::debug("cannot read: {}", fault.what());
+      next->failure = failure_of(fault);
+      return;
     }
-  } catch (const Fault& fault) {
-    spdlog::debug("cannot read: {}", fault.what());
-    step.failure = failure_of(fault);
-    return;
+    next->state = state_of(job, *next->fetch, held);
+    if (step.further_read == step.further.size() || job.cancelled || Clock::now() > until) return;
   }
-  if (step.bytes > 0)
+}
+
+void BrickReader::read_tiny(const Job& job, BrickRead& read, Store::OpenPack& last, Held& held) {
+  const Fetch& fetch = *read.fetch;
+  take_decoded(job, fetch, held);
+  if (held.brick) return;
+  const TileSet tiles = store_.open_tiles(item_of(fetch.key), fetch.key.level, &last);
+  require_fit(store_, job, fetch, tiles);
+  read.bytes = tiles.index().coded_bytes();
+  held.brick = decode_brick(geometry_of(job, fetch), fetch.key.level, tiles, tiles.depths(), kEveryBit);
+  offer_decoded(fetch, tiles, tiles.depths(), held.brick);
+}
+
+void BrickReader::read_tiles(const Job& job, BrickRead& read, size_t most_bytes, Store::OpenPack& last, Held& held) {
+  const Fetch& fetch = *read.fetch;
+  const ItemKey item = item_of(fetch.key);
+  take_from_cache(job, fetch, held);
+  if (!held.tiles) {
+    TileSet tiles = store_.open_tiles(item, fetch.key.level, &last);
+    require_fit(store_, job, fetch, tiles);
+    read.bytes =
+        tiles.depths().front() ? tiles.index().coded_bytes() : TileIndex::bytes_for(tiles.index().grid().voxels());
+    hold(job, fetch, std::move(tiles), held);
+  } else if (std::vector<TilePiece> pieces = held.tiles->lacking(held.wanted); !pieces.empty()) {
+    size_t count = 0;
+    while (count < pieces.size() && read.bytes < most_bytes) read.bytes += pieces[count++].size;
+    TileSet tiles = *held.tiles;
+    store_.read_tiles(item, fetch.key.level, std::span(pieces).first(count), tiles);
+    require_fit(store_, job, fetch, tiles);
+    hold(job, fetch, std::move(tiles), held);
+  } else if (job.keeps_decoded) {
+    keep_decoded(job, fetch, held);
+  }
+  if (read.bytes > 0)
     cache_.offer(fetch.key, BrickForm::coded, {held.tiles, held.tiles->memory_bytes(), fetch.is_large()});
-  step.state = state_of(job, fetch, held);
 }
 
 TileSet BrickReader::tiles_for(const BrickKey& key, const std::function<TileSelection(const TileIndex&)>& choose) {
@@ -204,10 +246,10 @@ void BrickReader::keep_decoded(const Job& job, const Fetch& fetch, Held& held) {
 
 void BrickReader::offer_decoded(const Fetch& fetch, const TileSet& tiles, const TileSelection& depths,
                                 const std::shared_ptr<const Brick>& brick) {
-  const auto decoded = std::make_shared<const Decoded>(tiles.shared_index(), depths, brick,
-                                                       covers(depths, tiles.index().all_for(fetch.key.bits)));
-  cache_.offer(fetch.key, BrickForm::decoded,
-               {decoded, memory_bytes(*brick) + tiles.index().memory_bytes(), fetch.is_large()});
+  const TileIndex& index = tiles.index();
+  const auto decoded = std::make_shared<Decoded>(index.grid().voxels(), index.raw_checksum(), brick);
+  if (!covers(depths, index.all_for(fetch.key.bits))) decoded->index = tiles.shared_index(), decoded->depths = depths;
+  cache_.offer(fetch.key, BrickForm::decoded, {decoded, memory_bytes(*brick) + index.memory_bytes(), fetch.is_large()});
 }
 
 bool BrickReader::keeps_at_once(const Fetch& fetch, size_t bytes) const {
@@ -233,6 +275,7 @@ std::shared_ptr<const Brick> BrickReader::decode(const Job& job, const Fetch& fe
 
 BrickReader::Held& BrickReader::decoded(const Job& job, const Fetch& fetch) {
   Held& held = *static_cast<Held*>(fetch.workspace.get());
+  if (is_decoded_as_read(fetch)) return held;
   std::call_once(held.decoding, [&] {
     held.brick = decode(job, fetch, held);
     held.tiles.reset();
@@ -241,7 +284,7 @@ BrickReader::Held& BrickReader::decoded(const Job& job, const Fetch& fetch) {
 }
 
 void BrickReader::decode_ahead(const Job& job, const Fetch& fetch) {
-  if (is_short_of_memory_ && fetch.is_large()) return;
+  if ((is_short_of_memory_ && fetch.is_large()) || is_decoded_as_read(fetch)) return;
   try {
     decoded(job, fetch);
   } catch (const Fault& fault) {
@@ -253,11 +296,12 @@ std::vector<Scene> BrickReader::scenes_for(Job& job) {
   std::vector<std::shared_ptr<const Brick>> bricks;
   if (job.borrowed) {
     bricks = job.borrowed(job);
+    job.fetch_of_block = bricks_of(*job.subject, job.task).use_of_block;
   } else {
+    bricks.reserve(job.fetches.size());
     for (const Fetch& fetch : job.fetches) bricks.push_back(std::move(decoded(job, fetch).brick));
   }
-  const std::vector<int32_t> use_of_block = bricks_of(*job.subject, job.task).use_of_block;
-  auto use = use_of_block.begin();
+  auto use = job.fetch_of_block.begin();
   std::vector<Scene> scenes;
   for (const TreeRange& range : job.task.scenes) {
     Scene& scene = scenes.emplace_back(range.places);

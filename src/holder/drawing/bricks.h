@@ -38,6 +38,9 @@ class BrickReader {
   // With whether it is for colours, and the depth and tier of what is drawn.
   using ChooserKey = std::tuple<std::shared_ptr<const Subject>, bool, int, int>;
 
+  void read_tiny(const Job& job, BrickRead& read, Store::OpenPack& last, Held& held);
+  void read_tiles(const Job& job, BrickRead& read, size_t most_bytes, Store::OpenPack& last, Held& held);
+  bool is_decoded_as_read(const Fetch& fetch) const;
   std::shared_ptr<const TileChooser> chooser_for(const Job& job, const Fetch& fetch);
   bool is_worth_keeping(const Fetch& fetch) const;
   bool keeps_at_once(const Fetch& fetch, size_t bytes) const;
@@ -45,6 +48,7 @@ class BrickReader {
   void offer_decoded(const Fetch& fetch, const TileSet& tiles, const TileSelection& depths,
                      const std::shared_ptr<const Brick>& brick);
   TileSelection choose(const Job& job, const Fetch& fetch, const TileIndex& index);
+  void take_decoded(const Job& job, const Fetch& fetch, Held& held);
   void take_from_cache(const Job& job, const Fetch& fetch, Held& held);
   void hold(const Job& job, const Fetch& fetch, TileSet tiles, Held& held);
   FetchState state_of(const Job& job, const Fetch& fetch, const Held& held) const;

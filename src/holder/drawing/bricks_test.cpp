@@ -8,6 +8,7 @@
 #include "common/tiles/coded_level.h"
 #include "holder/store/faulty_disk.h"
 #include "holder/store/part_copies.h"
+#include "holder/store/sample_blocks.h"
 #include "image/render/brick.h"
 
 namespace dlvr {
@@ -229,6 +230,72 @@ TEST_F(BrickReaderTest, DamageInATileIsFoundAndTheCopyIsNoLongerListed) {
   }
   EXPECT_EQ(read(job_for(above(0))), ResultKind::absent);
   EXPECT_FALSE(store.has(block));
+}
+
+// A row of six blocks of 16³, in two packs.
+class SmallBricksTest : public BrickReaderTest {
+ protected:
+  SmallBricksTest() {
+    for (const SampleBatch& batch : {SampleBatch({0, 1, 2}), SampleBatch({3, 4, 5})}) {
+      batch.put_in(store);
+      keys.insert(keys.end(), batch.keys.begin(), batch.keys.end());
+    }
+  }
+
+  std::shared_ptr<Job> row_at(Level level) {
+    const View view{64, 64, {{{45, -300, 8}}, {{45, 8, 8}}, {{0, 0, 1}}}, above(-1)};
+    Task task{.scenes = {{{{}, {6, 1, 1}}}},
+              .levels = std::make_shared<const std::vector<Level>>(6, level),
+              .stripes = ~StripeMask{0},
+              .end_stripe = 8};
+    for (const BlockKey& key : keys) task.fingerprints.push_back(key.fingerprint);
+    auto job =
+        std::make_shared<Job>(0, 0, std::make_shared<const Subject>(kSampleTimestep, kSampleGeometry, view), task);
+    fetcher.provide_for(*job);
+    return job;
+  }
+
+  // A step ends early if its thread loses its core, so it may take several.
+  std::optional<ResultKind> read_row(const std::shared_ptr<Job>& job) {
+    std::vector<Fetch*> all;
+    for (Fetch& fetch : job->fetches) all.push_back(&fetch);
+    for (Fetch* fetch : all) {
+      if (fetch->state.is_loaded()) continue;
+      ReadStep step = fetcher.start(job, *fetch, 1e9, all);
+      EXPECT_EQ(step.further.size(), all.back() - fetch);
+      reader.read(step);
+      fetcher.finish(step, 1e9, Time());
+      if (const auto failure = step.reads().back()->failure) return failure;
+    }
+    return std::nullopt;
+  }
+
+  std::vector<BlockKey> keys;
+};
+
+TEST_F(SmallBricksTest, OneStepReadsManyAndTheTiniestAreKeptOnlyDecoded) {
+  for (const Level level : {3, 2, 1, 0}) {
+    const std::shared_ptr<Job> job = row_at(level);
+    ASSERT_EQ(read_row(job), std::nullopt);
+    const Scene scene = reader.scenes_for(*job).at(0);
+    for (int n = 0; n < 6; ++n) {
+      const float centre = ((1 << level) - 1) / 2.0F;
+      EXPECT_FLOAT_EQ(scene.bricks.at(n)->voxels.at({16 * n >> level, 0, 0}), 16 * n + 10'101 * centre);
+    }
+    EXPECT_EQ(cache.used_bytes(BrickForm::coded) > 0, level == 0);
+    for (const Fetch& fetch : row_at(level)->fetches) EXPECT_TRUE(fetch.state.is_loaded());
+  }
+}
+
+TEST_F(SmallBricksTest, AStepEndsAtAnAbsentOneAndKeepsThoseBefore) {
+  store.drop(std::vector<ItemKey>{keys[4]});
+  const std::shared_ptr<Job> job = row_at(kCoarsest);
+  EXPECT_EQ(read_row(job), ResultKind::absent);
+  const std::shared_ptr<Job> again = row_at(kCoarsest);
+  for (int n = 0; n < 6; ++n) {
+    EXPECT_EQ(again->fetches[n].state.is_loaded(), n < 4);
+    EXPECT_EQ(fetcher.can_start(again->fetches[n]), n >= 4);
+  }
 }
 
 }  // namespace

@@ -24,6 +24,10 @@ inline BrickKey as_stored(BrickKey key) {
   return key;
 }
 
+struct BrickHash {
+  size_t operator()(const BrickKey& key) const { return tag_of(key); }
+};
+
 // A brick in memory. In the simulator there is only its size.
 struct Loaded {
   std::shared_ptr<const void> data;
@@ -73,10 +77,6 @@ class BrickCache {
     size_t bytes = 0;
   };
 
-  struct Hash {
-    size_t operator()(const BrickKey& key) const { return tag_of(key); }
-  };
-
   Record& record_of(const BrickKey& key);
   void count_use(const BrickKey& key);
   void update_ranks();
@@ -87,7 +87,7 @@ class BrickCache {
   const size_t limit_bytes_;
   std::atomic<size_t> reserved_bytes_ = 0;
   mutable std::mutex mutex_;
-  boost::unordered_flat_map<BrickKey, Record, Hash> records_;  // Also of bricks that are not kept.
+  boost::unordered_flat_map<BrickKey, Record, BrickHash> records_;  // Also of bricks that are not kept.
   std::vector<BrickKey>
       used_since_ranked_;  // Small bricks are many, and their order matters only once the cache is full.
   std::array<Row, 2> rows_;

@@ -32,11 +32,11 @@ void DiskMeter::Cost::add(double count, double wait_s, double seconds) {
        std::exp(-std::min(seconds, kLongestUsualWaitSeconds) / kUsualSeconds));
 }
 
-void DiskMeter::read(size_t bytes, bool seeks, double wait_s, double seconds, Time now) {
+void DiskMeter::read(size_t bytes, int seeks, double wait_s, double seconds, Time now) {
   if (bytes == 0) return;
   last_read_ = now;
-  if (seeks && bytes <= kShortReadBytes) {
-    seeks_.add(1, std::max(wait_s - seconds_for(bytes, 0), 0.0), seconds);
+  if (bytes <= seeks * kShortReadBytes) {
+    seeks_.add(seeks, std::max(wait_s - seconds_for(bytes, 0), 0.0), seconds);
   } else {
     bytes_.add(bytes, std::max(wait_s - seconds_for(0, seeks), 0.0), seconds);
   }

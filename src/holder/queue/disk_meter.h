@@ -9,8 +9,8 @@ namespace dlvr {
 // What a disk takes for a seek and for a byte, from the reads that it has timed.
 class DiskMeter {
  public:
-  // `seeks` says that the read began in another file. `seconds` is the whole time that it took.
-  void read(size_t bytes, bool seeks, double wait_s, double seconds, Time now);
+  // `seeks` counts the bricks that it went on to. `seconds` is the whole time that it took.
+  void read(size_t bytes, int seeks, double wait_s, double seconds, Time now);
   // After a rest, a disk that has stalled counts as usual again. It is then given work, by which it is measured anew.
   void note_time(Time now);
 

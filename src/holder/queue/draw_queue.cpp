@@ -412,7 +412,9 @@ std::pair<std::shared_ptr<Job>, Fetch*> DrawQueue::next_fetch() {
 
 ReadStep DrawQueue::start_read() {
   auto [job, fetch] = next_fetch();
-  return fetcher_.start(std::move(job), *fetch, speed());
+  const auto entry = std::ranges::find(entries_, job, &Entry::job);
+  return fetcher_.start(std::move(job), *fetch, speed(),
+                        entry == entries_.end() ? std::span<Fetch*>() : std::span(entry->unloaded));
 }
 
 void DrawQueue::finish_read(const ReadStep& step, Time now) {
@@ -420,15 +422,19 @@ void DrawQueue::finish_read(const ReadStep& step, Time now) {
   // A holder that only waits for its disk would not otherwise notice that it has been slowed.
   if (2 * step.effort < speed() * step.processor_seconds) probed(step.effort, step.processor_seconds);
   fetcher_.finish(step, speed(), now);
-  const auto needs_it = [&](const Fetch* fetch) { return fetch->key == step.fetch->key; };
+  const BrickRead& last = *step.reads().back();
+  const auto needs_it = [&](const Fetch* fetch) { return fetch->key == last.fetch->key; };
   for (auto entry = entries_.begin(); entry != entries_.end();) {
-    if (entry->job == step.job && step.fetch->state.is_loaded()) {
-      std::erase(entry->unloaded, step.fetch);
-      entry->decoded_bytes += step.fetch->state.decoded_bytes;
-      entry->bytes_read += step.fetch->bytes_read;
+    if (entry->job == step.job) {
+      std::erase_if(entry->unloaded, [&](const Fetch* fetch) {
+        if (!fetch->state.is_loaded()) return false;
+        entry->decoded_bytes += fetch->state.decoded_bytes;
+        entry->bytes_read += fetch->bytes_read;
+        return true;
+      });
     }
-    const bool fails = step.failure && std::ranges::any_of(entry->unloaded, needs_it);
-    if (fails) answer(*entry, *step.failure);
+    const bool fails = last.failure && std::ranges::any_of(entry->unloaded, needs_it);
+    if (fails) answer(*entry, *last.failure);
     entry = fails ? drop(entry) : entry->job == step.job && can_never_fit(*entry) ? decline(entry) : std::next(entry);
   }
   if (0.7 * fetcher_.seconds_per_byte(speed()) > pace_before) decline_late(now);

@@ -8,16 +8,18 @@
 namespace dlvr {
 namespace {
 
-constexpr double kStepSeconds = 0.025, kLeastStepBytes = 64 << 10, kMostStepBytes = 16 << 20;
+constexpr double kLeastStepBytes = 64 << 10, kMostStepBytes = 16 << 20;
 
 // How much each of the measurements remembers.
-constexpr double kUsualBytes = 3e8, kKeptPerFetch = 0.97;
+constexpr double kUsualBytes = 3e8, kFadingPerFetch = 0.03;
+// Smaller bricks come by the thousand, so the older ones fade more slowly, down to this share of that.
+constexpr double kBytesOfFullFading = 128 << 10, kLeastShareOfFading = 1.0 / 64;
 
 // Of a brick's floats, until it has been measured.
 constexpr double kGuessedShareRead = 0.3;
 
-// A call to the system takes as much of the processor as this many bytes. Tiny reads would otherwise seem slow.
-constexpr double kBytesPerCall = 64 << 10;
+// A step, and each brick that it opens, take as much of the processor as reading this many bytes.
+constexpr double kBytesPerStep = 48 << 10, kBytesPerBrick = 16 << 10;
 
 constexpr size_t kMostUsedPrefetches = 32, kMostJobsAhead = 1024;
 
@@ -30,13 +32,21 @@ double weighted_bytes(const Fetch& fetch) {
 
 }  // namespace
 
+std::vector<const BrickRead*> ReadStep::reads() const {
+  std::vector<const BrickRead*> all{this};
+  for (const BrickRead& read : std::span(further).first(further_read)) all.push_back(&read);
+  return all;
+}
+
 void Fetcher::EffortSums::add(double more_bytes, double more_effort) {
   const double keep = std::exp(-more_bytes / kUsualBytes);
   *this = {keep * bytes + more_bytes, keep * effort + more_effort};
 }
 
 void Fetcher::Tally::add(const Fetch& fetch) {
-  const auto fade = [](double& sum, double more) { sum = kKeptPerFetch * sum + more; };
+  const double kept =
+      1 - kFadingPerFetch * std::clamp(fetch.brick_bytes / kBytesOfFullFading, kLeastShareOfFading, 1.0);
+  const auto fade = [kept](double& sum, double more) { sum = kept * sum + more; };
   fade(fetches, 1);
   fade(misses, fetch.bytes_read > 0);
   fade(brick_bytes, weighted_bytes(fetch));
@@ -46,7 +56,10 @@ void Fetcher::Tally::add(const Fetch& fetch) {
 
 void Fetcher::provide_for(Job& job) {
   const BlockTree tree(job.subject->geometry);
-  for (const BrickUse& use : bricks_of(*job.subject, job.task).uses) {
+  TaskBricks bricks = bricks_of(*job.subject, job.task);
+  job.fetch_of_block = std::move(bricks.use_of_block);
+  job.fetches.reserve(bricks.uses.size());
+  for (const BrickUse& use : bricks.uses) {
     const BrickKey& key = use.key;
     Fetch& fetch = job.fetches.emplace_back(Fetch{use, brick_bytes(tree, use.stored, key.level)});
     if (!job.is_prefetch) cache_.note_use(key);
@@ -149,35 +162,55 @@ double Fetcher::disk_seconds(const Fetch& fetch) const {
   return disk_.seconds_for(bytes_left(fetch), fetch.bytes_read == 0);
 }
 
+double Fetcher::reading_effort(const Fetch& fetch) const {
+  return (bytes_left(fetch) + (fetch.bytes_read == 0 ? kBytesPerBrick : 0)) * reading_.per_byte();
+}
+
 double Fetcher::seconds_per_byte(double speed) const {
   return disk_.seconds_for(1, 0) + (speed > 0 ? reading_.per_byte() / speed : 0);
 }
 
-ReadStep Fetcher::start(std::shared_ptr<Job> job, Fetch& fetch, double speed) {
+ReadStep Fetcher::start(std::shared_ptr<Job> job, Fetch& fetch, double speed, std::span<Fetch* const> unloaded) {
   running_.insert(as_stored(fetch.key));
-  const size_t most = std::clamp(kStepSeconds / seconds_per_byte(speed), kLeastStepBytes, kMostStepBytes);
-  return {std::move(job), &fetch, most};
+  const size_t most = std::clamp(ReadStep::kSeconds / seconds_per_byte(speed), kLeastStepBytes, kMostStepBytes);
+  ReadStep step{{&fetch}, std::move(job), most};
+  if (!fetch.is_one_tile()) return step;
+  double bytes = bytes_left(fetch);
+  for (Fetch* other : unloaded) {
+    if (!other->is_one_tile() || !can_start(*other)) continue;
+    bytes += bytes_left(*other) + kBytesPerBrick;
+    if (bytes > most) break;
+    running_.insert(as_stored(other->key));
+    step.further.push_back({other});
+  }
+  return step;
 }
 
 void Fetcher::finish(const ReadStep& step, double speed, Time now) {
-  Fetch& fetch = *step.fetch;
-  running_.erase(as_stored(fetch.key));
-  if (!step.failure) {
-    disk_.read(step.bytes, fetch.key != last_read_, step.wait_seconds, step.wait_seconds + step.processor_seconds, now);
-    if (step.bytes > 0) {
-      last_read_ = fetch.key;
-      reading_.add(step.bytes + kBytesPerCall, step.effort);
-    }
-    fetch.state = step.state;
-    fetch.bytes_read += step.bytes;
+  running_.erase(as_stored(step.fetch->key));
+  for (const BrickRead& read : step.further) running_.erase(as_stored(read.fetch->key));
+  size_t bytes = 0;
+  int bricks = 0, seeks = 0;
+  const std::vector<const BrickRead*> reads = step.reads();
+  for (const BrickRead* read : reads) {
+    if (read->failure) continue;
+    Fetch& fetch = *read->fetch;
+    if (read->bytes > 0) bytes += read->bytes, ++bricks, seeks += std::exchange(last_read_, fetch.key) != fetch.key;
+    fetch.state = read->state;
+    fetch.bytes_read += read->bytes;
     if (fetch.state.is_loaded() && !step.job->is_prefetch) tally(fetch);
+  }
+  const bool has_failed = reads.back()->failure.has_value();
+  if (!has_failed) {
+    disk_.read(bytes, seeks, step.wait_seconds, step.wait_seconds + step.processor_seconds, now);
+    if (bytes > 0) reading_.add(bytes + kBytesPerStep + bricks * kBytesPerBrick, step.effort);
     if (speed > 0) cache_.set_decoding_cost(decoding_.per_byte() / speed / seconds_per_byte(speed));
   }
   if (!ahead_.empty() && step.job == ahead_.front().job) {
-    totals_.bytes_ahead += step.bytes;
-    if (step.failure) ahead_.pop_front();
+    totals_.bytes_ahead += bytes;
+    if (has_failed) ahead_.pop_front();
   }
-  if ((step.failure || fetch.state.is_loaded()) && step.job == prefetching_) prefetching_.reset();
+  if ((has_failed || step.fetch->state.is_loaded()) && step.job == prefetching_) prefetching_.reset();
 }
 
 void Fetcher::decoded(double bytes, double effort) { decoding_.add(bytes, effort); }
@@ -186,7 +219,8 @@ ReadCosts Fetcher::costs() const {
   ReadCosts costs;
   for (int n = 0; n < kReadClasses; ++n) {
     const auto terms = [&](const Tally& tally) -> ReadCost {
-      const double effort = tally.bytes_read * reading_.per_byte() + decoding_effort(tally.decoded_bytes);
+      const double effort = (tally.bytes_read + tally.misses * kBytesPerBrick) * reading_.per_byte() +
+                            decoding_effort(tally.decoded_bytes);
       return {static_cast<float>(disk_.seconds_for(tally.bytes_read, tally.misses) / tally.brick_bytes),
               static_cast<float>(effort / tally.brick_bytes), static_cast<float>(tally.misses / tally.fetches)};
     };

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include <deque>
-#include <set>
 
 #include "holder/queue/brick_cache.h"
 #include "holder/queue/disk_meter.h"
@@ -9,15 +10,27 @@
 
 namespace dlvr {
 
-// A piece of a fetch. It is short, so that a more urgent one never waits long. Whoever reads it fills in the rest.
-struct ReadStep {
-  std::shared_ptr<Job> job;
+// A piece of one fetch. Whoever reads it fills in the rest.
+struct BrickRead {
   Fetch* fetch = nullptr;
-  size_t most_bytes = 0;
 
   std::optional<ResultKind> failure;  // Why the brick cannot be had.
   FetchState state;
   size_t bytes = 0;
+};
+
+// It is short, so that a more urgent one never waits long. Whoever reads it fills in the outcome and the timing.
+struct ReadStep : BrickRead {
+  static constexpr double kSeconds = 0.025;
+
+  // The reads that took place. Only the last can have failed.
+  std::vector<const BrickRead*> reads() const;
+
+  std::shared_ptr<Job> job;
+  size_t most_bytes = 0;
+  std::vector<BrickRead> further;  // After a brick of one tile, the job's next such bricks.
+
+  size_t further_read = 0;       // As many as there was time for.
   double wait_seconds = 0;       // For the disk.
   double effort = 0;             // What could have been drawn with the processor time that it took.
   double processor_seconds = 0;  // That time, or less if it is not known.
@@ -55,8 +68,8 @@ class Fetcher {
   bool can_start(const Fetch& fetch) const {
     return !fetch.state.is_loaded() && !running_.contains(as_stored(fetch.key));
   }
-  // `speed` is the processor's, in effort a second.
-  ReadStep start(std::shared_ptr<Job> job, Fetch& fetch, double speed);
+  // `speed` is the processor's, in effort a second. `unloaded` are the job's fetches that may be read with it.
+  ReadStep start(std::shared_ptr<Job> job, Fetch& fetch, double speed, std::span<Fetch* const> unloaded = {});
   void finish(const ReadStep& step, double speed, Time now);
   void note_time(Time now);
   // Making bricks of so many bytes ready to be drawn took this effort. Threads that share a task tell its bytes once.
@@ -64,7 +77,7 @@ class Fetcher {
 
   // What a fetch has still to take.
   double disk_seconds(const Fetch& fetch) const;
-  double reading_effort(const Fetch& fetch) const { return bytes_left(fetch) * reading_.per_byte(); }
+  double reading_effort(const Fetch& fetch) const;
   double decoding_effort(double bytes) const { return bytes * decoding_.per_byte(); }
   double seconds_per_byte(double speed) const;
 
@@ -107,7 +120,7 @@ class Fetcher {
 
   BrickCache& cache_;
   LookUp look_up_;
-  std::set<BrickKey> running_;
+  boost::unordered_flat_set<BrickKey, BrickHash> running_;
   std::deque<Prefetch> prefetches_, used_;  // The next first.
   std::shared_ptr<Job> prefetching_;
   std::deque<Ahead> ahead_;

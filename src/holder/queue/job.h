@@ -27,6 +27,8 @@ struct FetchState {
 // What one job needs of one brick.
 struct Fetch : BrickUse {
   bool is_large() const { return brick_bytes >= kLargeBrickBytes; }
+  // It is one tile, and takes less time to read than a step takes to begin and end.
+  bool is_one_tile() const { return brick_bytes <= 32 << 10; }
 
   size_t brick_bytes = 0;  // Of the whole brick, as floats.
   FetchState state;
@@ -51,10 +53,11 @@ struct Job {
   FrameId frame = 0;
   std::shared_ptr<const Subject> subject;
   Task task;
-  std::vector<Fetch> fetches;  // As TaskBricks::uses. All are loaded before any of it is drawn.
-  bool is_prefetch = false;    // It has no view, and only reads its bricks whole.
-  bool keeps_decoded = false;  // Such a job also decodes its brick for the cache, if that is worth keeping.
-  MakeBricks borrowed;         // If the task has lenders, it waits for this, and reads nothing.
+  std::vector<Fetch> fetches;           // As TaskBricks::uses. All are loaded before any of it is drawn.
+  std::vector<int32_t> fetch_of_block;  // As TaskBricks::use_of_block.
+  bool is_prefetch = false;             // It has no view, and only reads its bricks whole.
+  bool keeps_decoded = false;           // Such a job also decodes its brick for the cache, if that is worth keeping.
+  MakeBricks borrowed;                  // If the task has lenders, it waits for this, and reads nothing.
   std::atomic<bool> cancelled = false;
   std::shared_ptr<void> workspace;  // For whoever draws.
 };

@@ -292,6 +292,69 @@ TEST_F(ReadingTest, ATaskWhoseCopyIsAbsentNamesTheBlocksThatItReads) {
               ElementsAre(testing::Field(&BlockKey::block, step.fetch->key.corner)));
 }
 
+// Each task has a row of 256 blocks at level 3.
+class TinyBricksTest : public ReadingTest {
+ protected:
+  static constexpr int kBricks = 256;
+  static constexpr double kEffortPerBrick = 2000;
+
+  void add_row(TaskId id, int row) {
+    const Task task{.id = id,
+                    .time_left = 60s,
+                    .scenes = {{{{0, row, 0}, {kBricks, row + 1, 1}}}},
+                    .levels = std::make_shared<const std::vector<Level>>(kBricks, kCoarsest),
+                    .fingerprints = std::vector<Fingerprint>(kBricks),
+                    .stripes = 1,
+                    .end_stripe = 1,
+                    .effort = 1000};
+    queue.add(requester, {1, std::make_shared<const Subject>(TimestepKey{}, Geometry{{4096, 4096, 16}, 16}), {task}},
+              now);
+  }
+
+  ReadStep read_up_to(size_t bricks) {
+    ReadStep step = queue.start_read();
+    step.further_read = std::min(step.further.size(), bricks - 1);
+    step.bytes = 300, step.state = {0};
+    for (BrickRead& read : step.further) read.bytes = 300, read.state = {0};
+    step.effort = kEffortPerBrick * (1 + step.further_read);
+    return step;
+  }
+};
+
+TEST_F(TinyBricksTest, WhatAStepHadNoTimeForIsLeftToTheNext) {
+  add_row(1, 0);
+  int steps = 0;
+  for (; queue.has_reading(); ++steps) queue.finish_read(read_up_to(100), now);
+  EXPECT_EQ(steps, 3);
+  EXPECT_EQ(queue.fetch_totals().misses, kBricks);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(1));
+}
+
+TEST_F(TinyBricksTest, AnAbsentOneInTheMiddleOfAStepEndsTheTasksThatNeedIt) {
+  add_row(1, 0);
+  add_row(2, 1);
+  add_row(3, 0);
+  ReadStep step = read_up_to(10);
+  step.further[8].failure = ResultKind::absent;
+  queue.finish_read(step, now);
+  EXPECT_THAT(ended(ResultKind::absent), ElementsAre(1, 3));
+}
+
+TEST_F(TinyBricksTest, TheirCostIsForecastByTheirNumber) {
+  for (int row = 0; row < 40; ++row) {
+    add_row(row, row);
+    while (queue.has_reading()) queue.finish_read(read_up_to(kBricks), now);
+    work_until_idle();
+  }
+  const double brick_bytes = sizeof(float) * 4 * 4 * 2;
+  EXPECT_NEAR(queue.load().reads.cold[read_class(0, kCoarsest)].effort * brick_bytes, kEffortPerBrick,
+              kEffortPerBrick / 10);
+  add_row(99, 99);
+  EXPECT_NEAR(queue.load().backlog_s.back(), kBricks * kEffortPerBrick / kSpeed,
+              kBricks * kEffortPerBrick / kSpeed / 2);
+}
+
 TEST_F(ReadingTest, ReportsWhatBricksHaveReallyCost) {
   warm_up();
   add(1, 20);

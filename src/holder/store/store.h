@@ -79,8 +79,13 @@ class Store {
   Voxels read(const ItemKey& key, Level level);
   // The part of the level that lies in `box`, from only the tiles that it meets. The whole level if it lacks some.
   Voxels read(const ItemKey& key, Level level, const IndexBox& box);
+  // Opening a pack takes longer than reading a small level of it. So a run of reads passes this from one to the next.
+  struct OpenPack {
+    std::shared_ptr<Pack> pack;
+    std::unique_ptr<File> file;
+  };
   // The level's index. A small level, or one that is not yet converted, comes with all its tiles.
-  TileSet open_tiles(const ItemKey& key, Level level);
+  TileSet open_tiles(const ItemKey& key, Level level, OpenPack* last = nullptr);
   // Adds at least these of the pieces that `tiles` lacks. Its index may then be another.
   void read_tiles(const ItemKey& key, Level level, std::span<const TilePiece> pieces, TileSet& tiles);
   // The same for a single pass over much of a level, with no copy and no fresh memory: `tiles` then borrows `buffer`.
@@ -137,7 +142,7 @@ class Store {
   Place place_of(const ItemKey& key, Level level) const;
   // `read` gives false for damage. If it does so twice, the copy is no longer listed. Throws as read() does.
   void read_copy(const ItemKey& key, Level level, const std::function<bool(const Place&, File&)>& read,
-                 OpenMode mode = OpenMode::read);
+                 OpenMode mode = OpenMode::read, OpenPack* last = nullptr);
   bool read_bytes(const Place& place, File& file, Level level, uint64_t start, std::span<std::byte> bytes);
   bool read_floats(const Place& place, File& file, Level level, std::span<float> values);
   bool read_coded(const Place& place, File& file, Level level, std::string& bytes);

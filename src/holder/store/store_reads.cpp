@@ -70,12 +70,15 @@ Store::Place Store::place_of(const ItemKey& key, Level level) const {
 }
 
 void Store::read_copy(const ItemKey& key, Level level, const std::function<bool(const Place&, File&)>& read,
-                      OpenMode mode) {
+                      OpenMode mode, OpenPack* last) {
   for (Place place = place_of(key, level);;) {
     const auto open_and_read = [&] {
-      const std::unique_ptr<File> file = folder_.open(*place.pack, mode);
-      failed_reads_ += !file;
-      return file && read(place, *file);
+      OpenPack open = last ? std::exchange(*last, {}) : OpenPack();
+      if (open.pack != place.pack) open = {place.pack, folder_.open(*place.pack, mode)};
+      failed_reads_ += !open.file;
+      const bool is_read = open.file && read(place, *open.file);
+      if (is_read && last) *last = std::move(open);
+      return is_read;
     };
     try {
       if (on_disk([&] { return with_second_try(open_and_read); })) return;
@@ -166,9 +169,9 @@ Voxels Store::read(const ItemKey& key, Level level, const IndexBox& box) {
   return voxels;
 }
 
-TileSet Store::open_tiles(const ItemKey& key, Level level) {
+TileSet Store::open_tiles(const ItemKey& key, Level level, OpenPack* last) {
   std::optional<TileSet> tiles;
-  read_copy(key, level, [&](const Place& place, File& file) {
+  const auto read = [&](const Place& place, File& file) {
     const IndexBox box = place.box(level);
     const uint64_t sum = place.item().checksums[level];
     std::string bytes;
@@ -180,7 +183,8 @@ TileSet Store::open_tiles(const ItemKey& key, Level level) {
              is_small ? tiles.emplace(box, sum, std::move(bytes))
                       : tiles.emplace(std::make_shared<const TileIndex>(box, sum, front));
            });
-  });
+  };
+  read_copy(key, level, std::cref(read), OpenMode::read, last);
   return std::move(*tiles);
 }
 
