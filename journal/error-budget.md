@@ -15,7 +15,7 @@ costs no digits. A block needs doubles if any row holds among its values. The li
 | cause | what is held to the limit | example |
 |---|---|---|
 | Range | Floats cannot do the arithmetic at all. | Values or points over 2·10³⁷; slopes, or points of a log scale, under 10⁻³⁰ |
-| Thin slopes | The colour, and the opacity along a whole ray, that one rounding of a value changes | A hard edge; a layer at 1000 ± 0.01, with another at 10 |
+| Thin slopes | The colour, and the opacity along a whole ray, that one rounding of a value changes. On slopes of over 1,000 last bits, the second is [summed for each ray](other-fields.md#thin-shells-took-doubles) instead. | A hard edge; a layer at 1000 ± 0.01, with another at 10 |
 | Density | The optical depth of a slip along the ray | An optical depth of over 5,000 across the scene, unless the eye is close to all that it sees |
 | Contrast | A sample's error between two neighbouring voxels, times the steepest slope that its step can reach | A clump 10¹⁰ times as dense as the fog around it |
 | Length | The rounding of a pixel's sums, at over 8,192 steps across the scene | Very flat cells |

@@ -14,11 +14,15 @@
 namespace dlvr {
 namespace {
 
-std::vector<TransferPoint> shells() {
+// They are so many times as thin as usual, and as dense.
+std::vector<TransferPoint> shells(double thinness) {
+  const double ratio = std::pow(1.15, 1 / thinness);
   std::vector<TransferPoint> points;
   for (const TransferPoint& peak : std::initializer_list<TransferPoint>{
            {0.05, {0.2, 0.4, 1}, 3}, {0.5, {0.2, 0.9, 0.5}, 6}, {5, {1, 0.6, 0.1}, 12}, {40, {1, 1, 0.9}, 30}}) {
-    points.insert(points.end(), {{peak.value / 1.15, peak.colour, 0}, peak, {peak.value * 1.15, peak.colour, 0}});
+    points.insert(points.end(), {{peak.value / ratio, peak.colour, 0},
+                                 {peak.value, peak.colour, peak.opacity * thinness},
+                                 {peak.value * ratio, peak.colour, 0}});
   }
   return points;
 }
@@ -49,7 +53,9 @@ const std::map<std::string, std::vector<TransferPoint>>& transfer_points() {
         {4, {1, 0.6, 0.1}, 1.8},
         {20, {1, 0.95, 0.6}, 5},
         {300, {1, 1, 1}, 12}}},
-      {"shells", shells()},
+      {"shells", shells(1)},
+      {"thin", shells(5)},
+      {"thinnest", shells(25)},
       {"opaque", {{1, {0.5, 0.05, 0.1}, 0}, {2, {0.8, 0.2, 0.1}, 8}, {6, {1, 0.7, 0.2}, 25}, {30, {1, 1, 0.9}, 40}}},
       {"map", colour_map()}};
   return points;

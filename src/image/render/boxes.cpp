@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "common/volume/tree_box.h"
 #include "image/render/block_precision.h"
 
 namespace dlvr {
@@ -24,6 +25,18 @@ IndexBox covered_voxels(const Geometry& geometry, const IndexBox& blocks, const 
     own.high[axis] = std::min(own.high[axis], brick.voxels.box.high[axis] - kBorder);
   }
   return own;
+}
+
+// Those of some voxels that a step can reach from within a box, which may be endless.
+IndexBox voxels_near(const Geometry& geometry, const Box& box, IndexBox voxels, Level level) {
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto voxel_at = [&, among = voxels](double place, int beyond) {
+      const double voxel = std::floor((place - geometry.origin[axis]) / (geometry.spacing[axis] * (1 << level)));
+      return static_cast<int>(std::clamp<double>(voxel + beyond, among.low[axis], among.high[axis]));
+    };
+    voxels.low[axis] = voxel_at(box.min[axis], -1), voxels.high[axis] = voxel_at(box.max[axis], 2);
+  }
+  return voxels;
 }
 
 bool holds(const IndexBox& box, const Index3& at) {
@@ -54,7 +67,8 @@ BoxFinder::BoxFinder(const Geometry& geometry, const View& view, const Stage& st
                           {cells_for(*brick), optics},
                           optics.reachable(*brick, stage.step_length * voxel_size),
                           optics.sensitivities.over(brick->range.low, brick->range.high),
-                          std::max(stage.longest_time(), span_of(geometry, brick->voxels.box, brick->voxels.level))});
+                          std::max(stage.longest_time(), span_of(geometry, brick->voxels.box, brick->voxels.level)),
+                          optics.sensitivities.feet_among(brick->range.low, brick->range.high, rule_.longest_ray())});
   }
 }
 
@@ -118,22 +132,39 @@ const Brick* BoxFinder::colour_brick_of(const Index3& block) const {
   return scene_.colours.empty() ? nullptr : scene_.colours[scene_.blocks.offset(block)].get();
 }
 
+Precision BoxFinder::precision_among(const Paint& paint, const IndexBox& voxels, const RoundingRule::Leeway& leeway,
+                                     std::vector<SteepSpot>& spots) const {
+  const Level level = paint.brick.voxels.level;
+  const Rounding rounding = rule_.at(leeway, level, paint.span);
+  std::vector<IndexBox> steep;
+  Precision precision = precision_for(paint.brick, voxels, optics_, paint.sensitivity, rounding, &steep);
+  if (precision == Precision::doubles) steep = {voxels};
+  // The rays near an axis are mostly few, and the others need not share their doubles.
+  const Rounding off_axes = steep.empty() ? rounding : rule_.at(rule_.off_axes(leeway), level, paint.span);
+  if (off_axes != rounding) {
+    for (const IndexBox& some : std::exchange(steep, {})) spots.push_back({on_stage(paint.brick, some), true});
+    precision = precision_for(paint.brick, voxels, optics_, paint.sensitivity, off_axes, &steep);
+  }
+  for (const IndexBox& some : steep) spots.push_back({on_stage(paint.brick, some)});
+  return precision;
+}
+
 Precision BoxFinder::precision_of(const Paint& paint, const Index3& block, const IndexBox& own,
                                   std::vector<SteepSpot>& spots) const {
   if (has_surfaces_) return Precision::floats;  // Their marcher takes any box, in doubles.
   const RoundingRule::Leeway leeway = rule_.leeway_in(block);
   const Level level = paint.brick.voxels.level;
   const Rounding rounding = rule_.at(leeway, level, paint.span);
-  std::vector<IndexBox> steep;
-  Precision precision = precision_for(paint.brick, own, optics_, paint.sensitivity, rounding, &steep);
-  if (precision == Precision::doubles) steep = {own};
-  // The rays near an axis are mostly few, and the others need not share their doubles.
-  const Rounding off_axes = steep.empty() ? rounding : rule_.at(rule_.off_axes(leeway), level, paint.span);
-  if (off_axes != rounding) {
-    for (const IndexBox& voxels : std::exchange(steep, {})) spots.push_back({on_stage(paint.brick, voxels), true});
-    precision = precision_for(paint.brick, own, optics_, paint.sensitivity, off_axes, &steep);
+  Precision precision = precision_among(paint, own, rule_.beyond_tubes(leeway), spots);
+  if (precision != Precision::doubles && rounding != rule_.at(rule_.beyond_tubes(leeway), level, paint.span)) {
+    for (const Box& tube : rule_.tubes(paint.span)) {
+      const IndexBox voxels = voxels_near(geometry_, tube, own, level);
+      if (is_empty(voxels)) continue;
+      const Precision in_tube = precision_among(paint, voxels, leeway, spots);
+      if (in_tube == Precision::doubles) spots.push_back({on_stage(paint.brick, voxels)});
+      precision = std::max(precision, std::min(in_tube, Precision::checked));
+    }
   }
-  for (const IndexBox& voxels : steep) spots.push_back({on_stage(paint.brick, voxels)});
   Rounding on_planes = rounding;
   on_planes.sample_error = kSlipOnPlanes * kSlipPerSpan * paint.span / (1 << level);
   // Checking the samples costs less than a search for the cliffs would.
@@ -233,6 +264,7 @@ BoxToDraw BoxFinder::describe(const IndexBox& box, const Paint& paint, int strip
                   stage_.columns_of(bounds, stripe_index)};
   drawn.pitch = std::min(stage_.pitch_at(0.5 * (bounds.min + bounds.max)) / voxel_size, 1e6);
   drawn.slip = kSlipPerSpan * paint.span / voxel_size;
+  drawn.feet = paint.feet;
   drawn.widest_beam_pixels = widest_beam_pixels(box, paint);
   for (int axis = 0; axis < 3; ++axis) {
     drawn.blocks[axis] = box.size(axis);

@@ -30,6 +30,7 @@ class BoxFinder {
     ReachableOptics optics;
     Sensitivity sensitivity;  // Of all its values.
     double span;              // As RoundingRule::at takes it.
+    std::vector<Foot> feet;
   };
 
   // What a brick adds in one block. One that is clear may need doubles too: then the kernel's rounding could tint it.
@@ -46,6 +47,8 @@ class BoxFinder {
   const Cells& cells_for(const Brick& brick) const;
   const Paint* paint_of(const Index3& block) const;
   const Brick* colour_brick_of(const Index3& block) const;
+  Precision precision_among(const Paint& paint, const IndexBox& voxels, const RoundingRule::Leeway& leeway,
+                            std::vector<SteepSpot>& spots) const;
   Precision precision_of(const Paint& paint, const Index3& block, const IndexBox& own,
                          std::vector<SteepSpot>& spots) const;
   Box on_stage(const Brick& brick, const IndexBox& voxels) const;

@@ -20,6 +20,7 @@
 
 #include "image/render/colouring-inl.h"
 #include "image/render/doubts-inl.h"
+#include "image/render/drift-inl.h"
 #include "image/render/timing-inl.h"
 #include "image/render/voxel_offsets-inl.h"
 #include "image/render/window-inl.h"
@@ -38,6 +39,7 @@ struct Scratch {
   std::vector<PixelQuad> before;
   std::vector<int> doubtful;
   std::vector<int> grazing;  // The pixels to draw again in every box.
+  Drifts drifts;
 };
 
 // Beams are checked for being opaque after each leg, and each leg costs a station. So legs are short only where rays
@@ -152,6 +154,7 @@ class BoxPainter {
                               : sample_stations<kPackets, float>(sampling, batch_);
     if (box_.precision == Precision::checked)
       list_doubtful_rays(sampling, site_, cliffs_, reach_of_doubts_, batch_, first_packet, scratch_.doubtful);
+    if (!box_.feet.empty()) add_drifts(box_, stations, batch_, first_packet, scratch_.drifts);
     const ReachableOptics& optics = *box_.optics;
     TintedSteps tinted;
     sort_steps(optics, spans_ratios_, stations, batch_, tinted);
@@ -264,21 +267,33 @@ void list_grazing_rays(const Stage& stage, std::span<const BoxToDraw> boxes, con
   }
 }
 
-// Appends them. A pixel may be listed twice.
+// The lanes whose rays pass a box on the stage, or come within half a voxel of it.
+uint64_t lanes_through(const Stage& stage, const Packet& packet, const Box& box) {
+  Floats enter = hn::Zero(kFloats), leave = splat(kInfinity);
+  unrolled<3>([&](int n) {
+    const int axis = stage.axis_order()[n];
+    const Floats low = time_at_face(packet, n, splat(box.min[axis] - 0.5));
+    const Floats high = time_at_face(packet, n, splat(box.max[axis] + 0.5));
+    enter = hn::Max(enter, hn::Min(low, high)), leave = hn::Min(leave, hn::Max(low, high));
+  });
+  return bits_of(enter <= leave);
+}
+
+// Appends them.
 void list_steep_rays(const Stage& stage, const BoxToDraw& box, const Stripe& stripe, const Rays& rays,
                      std::vector<int>& pixels) {
-  constexpr int kPerColumn = kQuadsPerColumn * kQuadPixels;
-  for (const bool only_near_axes : {false, true}) {
-    std::vector<Columns> spans;
-    for (const SteepSpot& spot : box.steep) {
-      if (spot.only_near_axes == only_near_axes) spans.push_back(stage.columns_of(spot.box, stripe.index));
-    }
-    std::ranges::sort(spans, {}, &Columns::first);
-    for (int n = (box.columns.first - stripe.first_column) * kPerColumn; const Columns& span : spans) {
-      const int end = (std::min(span.end, box.columns.end) - stripe.first_column) * kPerColumn;
-      for (n = std::max(n, (span.first - stripe.first_column) * kPerColumn); n < end; ++n) {
-        if (!only_near_axes || is_near_an_axis(stage, rays, n)) pixels.push_back(n);
-      }
+  if (box.steep.empty()) return;
+  const auto packet_at = [&](int column) { return (column - stripe.first_column) * kPacketsPerColumn; };
+  std::vector<uint64_t> listed(rays.count);  // The lanes of each packet.
+  for (const SteepSpot& spot : box.steep) {
+    const Columns span = stage.columns_of(spot.box, stripe.index);
+    const int end = packet_at(std::min(span.end, box.columns.end));
+    for (int packet = packet_at(std::max(span.first, box.columns.first)); packet < end; ++packet) {
+      for_each_bit(lanes_through(stage, rays.packets[packet], spot.box) & ~listed[packet], [&](int lane) {
+        if (spot.only_near_axes && !is_near_an_axis(stage, rays, packet * kLanes + lane)) return;
+        listed[packet] |= uint64_t{1} << lane;
+        pixels.push_back(packet * kLanes + lane);
+      });
     }
   }
 }
@@ -295,13 +310,16 @@ Work paint_boxes(const Stage& stage, const Optics& optics, std::span<const BoxTo
       work += exact.paint(box);
       continue;
     }
-    if (box.precision == Precision::checked || !scratch.doubtful.empty()) {
+    if (box.precision == Precision::checked || !box.feet.empty() || !scratch.doubtful.empty()) {
       const auto at = [&](int column) {
         return stripe.quads.begin() + (column - stripe.first_column) * kQuadsPerColumn;
       };
       scratch.before.assign(at(box.columns.first), at(box.columns.end));
     }
     work += paint_box(beam_packets(box), stage, optics, box, cancelled, scratch, stripe);
+    scratch.drifts.list_doubtful(stripe, scratch.before,
+                                 (box.columns.first - stripe.first_column) * kQuadsPerColumn * kQuadPixels,
+                                 scratch.doubtful);
     if (!scratch.doubtful.empty()) work += exact.repaint(box, scratch.before, scratch.doubtful);
   }
   return work;

@@ -41,6 +41,7 @@ struct BoxToDraw {
   float slip;  // How far a sample can be from its place, in voxels of the brick.
   Precision precision = Precision::floats;
   std::span<const SteepSpot> steep;
+  std::span<const Foot> feet;  // The rays that linger at these take doubles.
   // Set if colours come from a second field. Its brick is null where it has no data, which takes doubles.
   const Colouring* colouring = nullptr;
   const Brick* colour_brick = nullptr;

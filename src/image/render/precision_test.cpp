@@ -246,6 +246,43 @@ TEST_P(PrecisionTest, OrdinaryFramesStayInSinglePrecision) {
   for (Level level = 0; level < kLevels; ++level) EXPECT_EQ(share_in_doubles(masked, view, level), 0);
 }
 
+// Only a ray that lingered at the foot of such a shell for many voxels would show the rounding of its samples.
+const Transfer kThinShell{
+    Scale::log, 1, {{1.001, kRed, 0}, {1.003, kRed, 30}, {1.005, kRed, 0}, {8, kBlue, 0}, {9, kBlue, 1}}};
+
+TEST_P(PrecisionTest, ThinDenseShellsStayInSinglePrecision) {
+  const WholeVolume field(kCube, [](const Index3& at) { return std::pow(2, wave(at)); });
+  const View view{64, 64, kOblique, kThinShell};
+  for (const Level level : {0, 2}) {
+    EXPECT_LT(share_in_doubles(field, view, level), 0.05);
+    EXPECT_LT(worst(field, view, level), 0.3);
+  }
+}
+
+TEST_P(PrecisionTest, RaysThatLingerAtTheFootOfAThinShellTakeDoubles) {
+  // The foot lies between two floats, to which all samples round.
+  const float below = 1.001F;
+  Transfer transfer = kThinShell;
+  transfer.points[0].value = below + 1e-9;
+  transfer.points[1].value = below + 1e-4;
+  const WholeVolume plateau(kCube, [&](const Index3& at) { return at[2] % 2 ? below : std::nextafter(below, 2.0F); });
+  const View view{64, 64, kOblique, transfer};
+  EXPECT_GT(share_in_doubles(plateau, view, 0), 0.1);
+  EXPECT_LT(worst(plateau, view), 0.3);
+}
+
+// A block is large beside the tubes in which samples keep to their planes, and steep voxels behind the eye do not show.
+TEST_P(PrecisionTest, AViewFromAmongSteepVoxelsIsMostlyInSinglePrecision) {
+  const WholeVolume slats({{64, 64, 64}, 64}, [](const Index3& at) { return (2 + wave(at)) * (at[0] % 32 ? 1 : 2e3); });
+  const Vec3 eye{{42.2, 12.3, 11.1}};
+  const View view{256,
+                  256,
+                  {eye, eye + Vec3{{-1, 4, 4}}, {{0, 0, 1}}, Lens::perspective, 50},
+                  {Scale::linear, 1, {{1, kRed, 0}, {2, kGreen, 0.02}, {2.01, kBlue, 0.05}}}};
+  EXPECT_LT(share_in_doubles(slats, view, 0), 0.4);
+  EXPECT_LT(worst(slats, view), 0.3);
+}
+
 TEST_P(PrecisionTest, ACloseViewOfADenseCutOutStaysInSinglePrecision) {
   const WholeVolume field({{512, 33, 33}, 256}, wave);
   const Vec3 middle{{250.3, 16.2, 16.1}}, half{{4, 4, 4}};

@@ -187,6 +187,19 @@ RoundingRule::Leeway RoundingRule::leeway_in(const Index3& block) const {
   return leeway;
 }
 
+std::vector<Box> RoundingRule::tubes(double span) const {
+  if (tilts_) return {};
+  const double radius = tube_radius(span);
+  std::vector<Box> tubes(3, {eye_ - Vec3{{radius, radius, radius}}, eye_ + Vec3{{radius, radius, radius}}});
+  for (int axis = 0; axis < 3; ++axis) tubes[axis].min[axis] = -kInfinity, tubes[axis].max[axis] = kInfinity;
+  return tubes;
+}
+
+RoundingRule::Leeway RoundingRule::beyond_tubes(Leeway leeway) const {
+  if (!tilts_) leeway.along_axis = kInfinity;
+  return leeway;
+}
+
 RoundingRule::Leeway RoundingRule::off_axes(Leeway leeway) const {
   if (!tilts_) leeway.on_axis = leeway.from_steps = kFarFromPlanes;
   return leeway;

@@ -65,10 +65,18 @@ class RoundingRule {
     Clearance on_cut{};      // Of the samples on a cut's faces, which are not pinned.
   };
   Leeway leeway_in(const Index3& block) const;
+  // Under perspective, a hundredth of a pixel takes samples across their planes, but for those in three tubes around
+  // the axes through the eye. These are the tubes, and the leeway of the other samples. Otherwise there are no tubes,
+  // and it is the same.
+  std::vector<Box> tubes(double span) const;
+  double tube_radius(double span) const { return kSlipPerSpan * span / nudge_; }
+  Leeway beyond_tubes(Leeway leeway) const;
   // Under perspective, that of the rays beyond kNearAxis from every axis. Otherwise the same.
   Leeway off_axes(Leeway leeway) const;
   // About how many pixels the other rays have, around one axis.
   double pixels_near_axis() const { return pixels_near_axis_; }
+  // As in Rounding.
+  double longest_ray() const { return longest_ray_; }
 
   // The kernel's times and positions count from the corner of a scene or brick, whose diagonal is `span` level-0 steps.
   Rounding at(const Leeway& leeway, Level level, double span) const;

@@ -20,9 +20,9 @@ Sensitivity worst_of(const Sensitivity& a, const Sensitivity& b) {
           std::max(a.drift, b.drift)};
 }
 
-// The points' opacities are in the kernel's unit.
+// The points' opacities are in the kernel's unit. If it has a foot, that is appended.
 Sensitivity stretch_between(const TransferPoint& a, const TransferPoint& b, Scale scale, double centre,
-                            double depth_per_length) {
+                            double depth_per_length, std::vector<Foot>& feet) {
   const auto [least, most] = std::minmax(a.opacity, b.opacity);
   if (most == 0) return {};
   if (!fits_floats(a, b, scale)) return {.opacity = kInfinity};
@@ -39,7 +39,15 @@ Sensitivity stretch_between(const TransferPoint& a, const TransferPoint& b, Scal
   stretch.slope = (most - least + most * colour_change) * depth_per_length / width;
   stretch.relative_slope = stretch.slope * size;
   // However long a ray is, it ends within an optical depth of about 1.
-  if (moved * (most - least) > kMostRoundingError * least) stretch.drift = moved * (most - least) * depth_per_length;
+  const double drift = moved * (most - least);
+  if (drift <= kMostRoundingError * least) return stretch;
+  if (moved > kMostRoundingError) {
+    stretch.drift = drift * depth_per_length;
+  } else {
+    const double faint = (a.opacity < b.opacity ? a : b).value - centre;
+    const double reach = std::abs(faint) * kFloatRounding / kMostRoundingError;
+    feet.push_back({static_cast<float>(faint - reach), static_cast<float>(faint + reach), static_cast<float>(drift)});
+  }
   return stretch;
 }
 
@@ -83,15 +91,16 @@ std::pair<double, double> with_overshoot(double low, double high) {
   return {low - kOvershoot * (spread + std::abs(low)), high + kOvershoot * (spread + std::abs(high))};
 }
 
-SensitivityTable::SensitivityTable(const Transfer& transfer) : logarithmic_(transfer.scale == Scale::log) {
-  const double unit = opacity_unit_of(transfer), centre = centre_of(transfer);
+SensitivityTable::SensitivityTable(const Transfer& transfer)
+    : logarithmic_(transfer.scale == Scale::log), centre_(centre_of(transfer)) {
+  const double unit = opacity_unit_of(transfer);
   depth_per_length_ = unit / transfer.unit_length;
   const size_t count = transfer.points.size(), leaves = count + 1;
   tree_.resize(2 * leaves);
   for (size_t n = 0; n < leaves; ++n) {
     TransferPoint a = transfer.points[std::max<size_t>(n, 1) - 1], b = transfer.points[std::min(n, count - 1)];
     a.opacity /= unit, b.opacity /= unit;
-    tree_[leaves + n] = stretch_between(a, b, transfer.scale, centre, depth_per_length_);
+    tree_[leaves + n] = stretch_between(a, b, transfer.scale, centre_, depth_per_length_, feet_);
     if (n < count) values_.push_back(b.value);
   }
   for (size_t n = leaves - 1; n > 0; --n) tree_[n] = worst_of(tree_[2 * n], tree_[2 * n + 1]);
@@ -113,6 +122,16 @@ Sensitivity SensitivityTable::over(double low, double high) const {
   }
   if (worst.opacity > 0 && size > kLargestValue) worst.opacity = kInfinity;
   return worst;
+}
+
+std::vector<Foot> SensitivityTable::feet_among(double low, double high, double longest_ray) const {
+  std::tie(low, high) = with_overshoot(low, high);
+  std::vector<Foot> feet;
+  std::ranges::copy_if(feet_, std::back_inserter(feet), [&](const Foot& foot) {
+    return foot.drift * depth_per_length_ * longest_ray > kMostRoundingError && foot.low < high - centre_ &&
+           foot.high > low - centre_;
+  });
+  return feet;
 }
 
 }  // namespace dlvr

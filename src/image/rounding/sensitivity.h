@@ -44,7 +44,7 @@ struct Sensitivity {
   double opacity = 0;
   // How fast opacity times colour changes with the value, and that times the value's size.
   double slope = 0, relative_slope = 0;
-  // The opacity that comes or goes when a sample is rounded to a float, where that can add up along a whole ray.
+  // The opacity that comes or goes when a sample is rounded to a float, at a slope that is too thin to have a Foot.
   double drift = 0;
 
   // A bound on how fast a step's opacity times colour changes, as a sample moves from one voxel to its neighbour.
@@ -59,6 +59,13 @@ struct Sensitivity {
   }
 };
 
+// Around the faint end of a slope, rounding a sample changes its opacity by more than a small share. That adds up if a
+// ray lingers there, which few do.
+struct Foot {
+  float low = 0, high = 0;  // The values between these, measured from centre_of().
+  float drift = 0;          // The opacity that comes or goes, in the kernel's unit.
+};
+
 // Immutable.
 class SensitivityTable {
  public:
@@ -66,6 +73,8 @@ class SensitivityTable {
 
   // Of samples among voxels from `low` to `high`. All zero if there are none, or if no rounding can tint them.
   Sensitivity over(double low, double high) const;
+  // Those among the same samples that could spoil a ray of this length.
+  std::vector<Foot> feet_among(double low, double high, double longest_ray) const;
 
   // Optical depth per unit of the dataset's length, at an opacity of opacity_unit_of().
   double depth_per_length() const { return depth_per_length_; }
@@ -73,7 +82,8 @@ class SensitivityTable {
  private:
   std::vector<double> values_;  // Of the points.
   bool logarithmic_;
-  double depth_per_length_;
+  double depth_per_length_, centre_;
+  std::vector<Foot> feet_;
   // A binary tree of maxima. Leaf n is the stretch that ends at point n.
   std::vector<Sensitivity> tree_;
 };

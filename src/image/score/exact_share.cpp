@@ -21,6 +21,9 @@ constexpr std::array<double, kLevels> kLeastShareOfRange{1. / 8, 1. / 30, 1. / 1
 // The range of a block with a longer edge than this says less about its neighbours, by the square of their ratio.
 constexpr double kFittedBlockEdge = 32;
 
+// A tube's width, twice: the rays of a block that it passes meet it more often than its area says.
+constexpr double kRadiiOfTubes = 4;
+
 // Sensitivity::change_between neighbours at level 0, on average over the band in which it is greatest.
 double mean_change(const Summary& summary, const SensitivityTable& table) {
   const auto edges = band_edges(summary);
@@ -46,15 +49,20 @@ ExactShares::ExactShares(const Geometry& geometry, const View& view, const Sensi
   for (Level level = 0; level < kLevels; ++level) {
     const IndexBox scene = geometry.cell_around({}, scene_edge(geometry.block, level));
     spans_[level] = span_of(geometry, geometry.voxels_of(scene, level, kBorder), level);
+    tube_shares_[level] = std::min(kRadiiOfTubes * rule_.tube_radius(spans_[level]) / block_length(geometry), 1.0);
   }
 }
 
 Float4 ExactShares::of(const Index3& block, const Summary& summary, const Sensitivity& values, float rays) const {
   const RoundingRule::Leeway leeway = rule_.leeway_in(block);
-  const Float4 near_axis = chances(leeway, summary, values);
-  if (sum_of(near_axis) == 0 || !(rule_.pixels_near_axis() < rays)) return near_axis;
-  const Float4 off_axes = chances(rule_.off_axes(leeway), summary, values);
-  return off_axes + static_cast<float>(rule_.pixels_near_axis() / rays) * (near_axis - off_axes);
+  Float4 in_tubes = chances(leeway, summary, values);
+  if (sum_of(in_tubes) == 0) return in_tubes;
+  if (rule_.pixels_near_axis() < rays) {
+    const Float4 off_axes = chances(rule_.off_axes(leeway), summary, values);
+    in_tubes = off_axes + static_cast<float>(rule_.pixels_near_axis() / rays) * (in_tubes - off_axes);
+  }
+  const Float4 beyond = chances(rule_.beyond_tubes(leeway), summary, values);
+  return beyond + tube_shares_ * (in_tubes - beyond);
 }
 
 Float4 ExactShares::chances(const RoundingRule::Leeway& leeway, const Summary& summary,

@@ -23,7 +23,7 @@ constexpr Duration kHeadStart = std::chrono::seconds(1);
 
 constexpr int kFeatureLimitMs = 5000;
 
-std::vector<Transfer> transfers_for(const Access& access, const DatasetState& dataset) {
+std::vector<Transfer> transfers_for(const Access& access, const DatasetState& dataset, double shell_width) {
   if (dataset.ready.empty())
     throw Fault(FaultKind::conflict, "not_ready", "the dataset has no timestep that is wholly saved");
   // The automatic range suits a mesh's core, and would leave its overviews too dark to be wrong.
@@ -35,7 +35,7 @@ std::vector<Transfer> transfers_for(const Access& access, const DatasetState& da
       "GET", fmt::format("/v1/datasets/{}/timesteps/{}/histogram", dataset.description.name, dataset.ready.front()));
   const Json& range = histogram.at("range");
   return usual_transfers(dataset.description.geometry, histogram.at("scale") == "log" ? Scale::log : Scale::linear,
-                         range.at(0), range.at(1));
+                         range.at(0), range.at(1), shell_width);
 }
 
 // The blocks that matter most to an overview. Scores do not depend on the load, so neither do these.
@@ -81,7 +81,7 @@ std::map<std::string, uint64_t> copies_by_holder(const Access& access) {
 }  // namespace
 
 Json run_benchmark(const Benchmark& benchmark, const Access& access, const DatasetState& dataset, Violations& found) {
-  const std::vector<Transfer> transfers = transfers_for(access, dataset);
+  const std::vector<Transfer> transfers = transfers_for(access, dataset, benchmark.traffic.shell_width);
   TrafficOptions traffic = benchmark.traffic;
   if (traffic.close_share > 0) traffic.features = find_features(access, dataset, transfers);
   for (const uint32_t timestep : dataset.ready) {

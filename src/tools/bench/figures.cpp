@@ -6,6 +6,8 @@
 #include <map>
 #include <numeric>
 
+#include "common/protocol/frame_json.h"
+
 namespace dlvr {
 namespace {
 
@@ -171,8 +173,10 @@ std::string request_log(std::span<const PlannedRequest> plan, std::span<const Ve
                  {"sent_ms", verdict.sent_ms},
                  {"outcome", kOutcomeNames.at(verdict.outcome)},
                  {"pictures_ms", verdict.pictures_ms}};
-    if (plan[n].settled)
+    if (plan[n].settled) {
       line.update({{"quality_db", verdict.quality_db}, {"blocks", verdict.blocks}, {"excused", verdict.excused}});
+      line["request"] = to_json(plan[n].request);
+    }
     if (verdict.ray_share) line.update({{"ray_share", *verdict.ray_share}, {"bits", verdict.bits}});
     text += dump(line) + '\n';
   }

@@ -20,7 +20,7 @@ constexpr int kShortestDrag = 6, kLongestDrag = 30;
 constexpr double kPauseMs = 100;
 
 // A point's `value` is its place in the range, from 0 to 1.
-std::vector<std::vector<TransferPoint>> transfer_shapes() {
+std::vector<std::vector<TransferPoint>> transfer_shapes(double shell_width) {
   const std::vector<TransferPoint> layers{{0.15, {0.15, 0.25, 0.85}, 0},   {0.3, {0.25, 0.55, 0.95}, 0.8},
                                           {0.42, {0.25, 0.85, 0.7}, 0.06}, {0.6, {0.85, 0.35, 0.15}, 0.2},
                                           {0.78, {1, 0.65, 0.15}, 2},      {1, {1, 1, 0.85}, 9}};
@@ -35,7 +35,10 @@ std::vector<std::vector<TransferPoint>> transfer_shapes() {
                                     {0.48, {0.25, 0.85, 0.45}, 6},
                                     {0.72, {1, 0.55, 0.15}, 13},
                                     {0.95, {1, 1, 0.85}, 28}}) {
-    shells.insert(shells.end(), {{peak.value - 0.015, peak.colour, 0}, peak, {peak.value + 0.015, peak.colour, 0}});
+    // A thinner shell is denser, so that it shows as much.
+    shells.insert(shells.end(), {{peak.value - shell_width / 2, peak.colour, 0},
+                                 {peak.value, peak.colour, peak.opacity * (kUsualShellWidth / shell_width)},
+                                 {peak.value + shell_width / 2, peak.colour, 0}});
   }
   return {layers, opaque, fog, shells};
 }
@@ -141,10 +144,11 @@ int pick_user(const std::vector<double>& free_from_ms, double& at_ms, Dice& dice
 
 }  // namespace
 
-std::vector<Transfer> usual_transfers(const Geometry& geometry, Scale scale, double low, double high) {
+std::vector<Transfer> usual_transfers(const Geometry& geometry, Scale scale, double low, double high,
+                                      double shell_width) {
   const Box bounds = geometry.bounds_of(geometry.grid());
   std::vector<Transfer> transfers;
-  for (std::vector<TransferPoint>& points : transfer_shapes()) {
+  for (std::vector<TransferPoint>& points : transfer_shapes(shell_width)) {
     for (TransferPoint& point : points) {
       point.value = scale == Scale::log ? low * std::pow(high / low, point.value) : std::lerp(low, high, point.value);
     }

@@ -11,6 +11,8 @@
 
 namespace dlvr {
 
+constexpr double kUsualShellWidth = 0.03;
+
 struct TrafficOptions {
   int users = 40;
   double rate = 10;  // Settled requests a second, over all users. Drags come on top.
@@ -19,6 +21,7 @@ struct TrafficOptions {
   int image_side = 1024;
   int limit_ms = 2000;
   uint64_t seed = 1;
+  double shell_width = kUsualShellWidth;        // As a share of the range of values.
   double close_share = 0;                       // Of views, those that look closely at one of the features.
   std::vector<Vec3> features;                   // The favourite first.
   double sweep_share = 0;                       // Of users, those who keep their view and step through time.
@@ -36,7 +39,8 @@ struct PlannedRequest {
 constexpr double kDragStepMs = 100;
 
 // Translucent layers, a near-opaque surface, fog and thin shells, over the values from `low` to `high`.
-std::vector<Transfer> usual_transfers(const Geometry& geometry, Scale scale, double low, double high);
+std::vector<Transfer> usual_transfers(const Geometry& geometry, Scale scale, double low, double high,
+                                      double shell_width = kUsualShellWidth);
 
 // A small picture of the whole volume.
 View overview_of(const Geometry& geometry, const Transfer& transfer);

@@ -71,6 +71,8 @@ void add_traffic_options(CLI::App& group, TrafficOptions& traffic) {
   group.add_option("--seconds", traffic.seconds, "For how long")->check(CLI::Range(0.1, 86'400.0));
   group.add_option("--drags", traffic.drag_share, "The share of settled requests that end a drag")
       ->check(CLI::Range(0.0, 1.0));
+  group.add_option("--shell-width", traffic.shell_width, "Of each thin shell, as a share of the range of values")
+      ->check(CLI::Range(1e-4, 0.1));
   group
       .add_option("--close-views", traffic.close_share,
                   "The share of views that look closely at a few favourite features")
