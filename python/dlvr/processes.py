@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import multiprocessing
 import os
 import signal
@@ -28,6 +29,7 @@ def usable_cores() -> int:
 def _begin(job: Callable[[int], Any]) -> None:
     global _job
     _job = job
+    gc.freeze()  # Or a collection would copy every page of the parent's.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
 
     def end_with_parent() -> None:

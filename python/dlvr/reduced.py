@@ -25,9 +25,9 @@ class Reduced:
     timestep: Any
     time: Any = field(repr=False)  # NaN if the dataset has no times.
     count: Any  # Of the voxels that count.
-    weight: Any = field(
-        repr=False
-    )  # The sum of their weights, or their count. Those of finer tiers are scaled by volume.
+    # The sum of their weights, or their count. A finer tier's weights are scaled by their share of a voxel of tier 0.
+    weight: Any = field(repr=False)
+    weight_integral: Any = field(repr=False)  # Over their volume, so a mass if the weights are densities.
     voxel_volume: float = field(repr=False)  # NaN for a refined dataset, whose voxels differ.
     volume: Any = field(repr=False)  # Of the voxels that count.
     missing_blocks: list[Any] = field(repr=False)  # Empty, unless allow_missing=True.
@@ -115,13 +115,13 @@ class Histogram(_Binned):
     """Of two datasets, its arrays are indexed [first, second], as those of numpy.histogram2d are."""
 
     def figure(self, *, ax: Any = None, scale: str | None = None) -> Figure:
-        """Draws the weights, or else counts or a refined dataset's volumes.
+        """Draws the weights, or else counts. Of a refined dataset it draws the weights' integrals, or else volumes.
 
         `scale` is linear or log. Needs Matplotlib.
         """
         label, shown = "sum of weights" if "weight" in self.answer else "voxels", self.weight
-        if "volume" in self.answer and "weight" not in self.answer:
-            label, shown = "volume", self.volume
+        if "volume" in self.answer:
+            label, shown = "integral of weights" if "weight" in self.answer else "volume", self.weight_integral
         return self._figure(np.where(self.count > 0, shown, np.nan), label, ax=ax, scale=scale)
 
 
@@ -149,6 +149,8 @@ def from_answers(kind: type[_Result], answers: list[Json], is_series: bool) -> _
             return np.nan if answers[0][key] is None else answers[0][key]
         if key == "volume" and key not in answers[0]:
             return read("count") * read("voxel_volume")
+        if key == "weight_integral" and key not in answers[0]:
+            return read("weight") * read("voxel_volume") if "weight" in answers[0] else read("volume")
         found = [answer.get(key, answer["count"]) if key == "weight" else answer[key] for answer in answers]
         if key == "missing_blocks":
             return found if is_series else found[0]

@@ -38,6 +38,7 @@ _LEAST_SENDERS = 4  # A timestep's calls mostly wait for the holders' disks.
 _CALLS_A_CORE, _MOST_CALLS = 2, 24  # For one output.
 _SHARE_OF_MEMORY = 0.5
 _PROCESS_BYTES = 600 << 20  # For yt, its index and the calls.
+_OBJECTS_BETWEEN_COLLECTIONS = 1_000_000
 _BAR = "{desc}: {percentage:3.0f}%|{bar}| {n:.1f} of {total} outputs [{elapsed}<{remaining}]"
 
 
@@ -82,6 +83,17 @@ def _quiet_yt() -> Iterator[None]:
         yt.mylog.setLevel(level)
 
 
+@contextlib.contextmanager
+def _rare_collections() -> Iterator[None]:
+    """yt makes millions of objects that last. Searching them for garbage took a third of its time to open an output."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(thresholds[0] and _OBJECTS_BETWEEN_COLLECTIONS, *thresholds[1:])
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
+
+
 def ingest(
     gateways: Gateways,
     name: str,
@@ -105,7 +117,7 @@ def ingest(
     run = _Run(
         gateways, _names(name, reading.arrays), reading, options, part, threads or usable_cores(), progress, compare_all
     )
-    with _quiet_yt():
+    with _rare_collections(), _quiet_yt():
         if follow:
             follow_outputs(outputs, partial(run.load, may_append=append), math.inf if follow is True else follow)
         else:

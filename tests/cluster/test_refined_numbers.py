@@ -108,6 +108,17 @@ def test_a_histogram_has_counts_and_volumes(client, name):
     mesh, found = MESHES[name], client.histogram(f"mesh_{name}", bins=12)
     assert np.array_equal(found.count, np.histogram(mesh.value, found.edges)[0])
     assert found.volume == pytest.approx(np.histogram(mesh.value, found.edges, weights=mesh.volume)[0])
+    assert np.array_equal(found.weight_integral, found.volume)
+
+
+@each_mesh
+def test_a_phase_plot_that_is_weighted_by_a_density_gives_each_bins_mass(client, name):
+    mesh, density = MESHES[name], f"mesh_{name}"
+    found = client.phase(density, f"2 * {density}", bins=(5, 7), weight=density)
+    counts = np.isfinite(mesh.value)
+    value, mass = mesh.value[counts], (mesh.value * mesh.volume)[counts]
+    assert found.weight_integral == pytest.approx(np.histogram2d(value, 2 * value, found.edges, weights=mass)[0])
+    assert found.weight_integral.sum() == pytest.approx(client.statistics(density).integral, rel=1e-12)
 
 
 @each_mesh

@@ -69,6 +69,8 @@ Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, 
   add("count", [](const BinSums& bin) { return bin.count; });
   if (is_refined) add("volume", [&](const BinSums& bin) { return bin.volume * volume; });
   if (reduction.has_weight()) add("weight", [&](const BinSums& bin) { return bin.weights / magnified.weights; });
+  if (reduction.has_weight() && is_refined)
+    add("weight_integral", [&](const BinSums& bin) { return bin.weights / magnified.weights * volume; });
   if (request.kind == ReductionRequest::Kind::histogram) return json;
   add("min", [&](const BinSums& bin) { return bin.low / magnified.values; });
   add("max", [&](const BinSums& bin) { return bin.high / magnified.values; });

@@ -109,7 +109,7 @@ Row row_of(const Json& result, const std::vector<size_t>& bin) {
     row.emplace_back(name + "_from", axis.at("edges")[bin[n]]);
     row.emplace_back(name + "_to", axis.at("edges")[bin[n] + 1]);
   }
-  for (const char* key : {"count", "volume", "weight", "min", "max", "mean", "std", "integral"}) {
+  for (const char* key : {"count", "volume", "weight", "weight_integral", "min", "max", "mean", "std", "integral"}) {
     if (!result.contains(key)) continue;
     const Json* number = &result[key];
     for (const size_t index : bin) number = &number->at(index);
