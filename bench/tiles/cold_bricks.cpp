@@ -2,6 +2,7 @@
 // It runs the holder's own code, with no cache but the system's.
 #include <CLI/CLI.hpp>
 #include <fmt/format.h>
+#include <hwy/targets.h>
 
 #include <random>
 
@@ -115,6 +116,7 @@ int main(int argc, char** argv) {
   app.add_option("--pixels", pixels, "Along the picture's side")->check(CLI::Range(1, kMaxImageSide));
   app.add_option("--levels", levels)->check(CLI::Range(0, kLevels - 1));
   app.add_option("--bits", all_bits)->check(CLI::Range(kFewestBits, kEveryBit));
+  app.add_flag_callback("--avx2", [] { hwy::DisableTargets(HWY_AVX2 - 1); }, "Use no wider vectors than AVX2's");
   CLI11_PARSE(app, argc, argv);
   const auto source =
       file.empty() ? synthetic_kinds().at("nova").make_source({side, side, side}, 0, 1) : open_npy(file);
