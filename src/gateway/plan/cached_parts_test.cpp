@@ -63,6 +63,15 @@ TEST_F(CachedPartsTest, FewerBitsBuyMoreHolders) {
   }
 }
 
+TEST_F(CachedPartsTest, ALightBlockStaysWholeUnlessItsHoldersHaveAQueue) {
+  for (HolderModel& holder : fleet.holders()) holder.speed *= 10;
+  for (const auto& [holder, task] : plan(6)) EXPECT_FALSE(task.from_parts);
+  for (HolderId holder = 0; holder < kCopies; ++holder)
+    fleet.holders()[holder].processor.book(Priority::normal, 0.8, kTestStart);
+  for (const auto& [holder, task] : plan(6)) EXPECT_TRUE(task.from_parts);
+  EXPECT_LT(finish, 400ms);
+}
+
 TEST_F(CachedPartsTest, TheBlocksOwnHoldersDrawThePartsIfTheCacheIsGone) {
   for (HolderId holder = kCopies; holder < kTestHolders; ++holder) set_standing(fleet, holder, Standing::failed);
   const auto tasks = plan(4);

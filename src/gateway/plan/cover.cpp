@@ -10,19 +10,27 @@ namespace {
 constexpr double kUrgentPieceSeconds = 0.06, kPieceShare = 0.2;
 // Splitting doubles the bytes, so pieces may be longer by this times the link's time for the view at level 3.
 constexpr double kLinkWeight = 3;
+// The parts of a smaller piece would cost more to order than to draw.
+constexpr double kLeastSecondsToSplit = 0.03;
 
 // A piece is split if its holders would need too long for it, since smaller pieces have more holders. That counts their
 // disks: the parts of a region lie on other disks too, where they can be read side by side. A piece that is late only
-// because they are busy is not split, unless a part might then be in time.
+// because they are busy is not split, unless a part might then be in time. But cached parts have holders of their own,
+// and all views queue at those of the same few blocks, so there the wait counts too.
 bool is_better_split(const Assigner& assigner, const Assignment& assignment, const std::vector<Drawer>& candidates,
                      const PassTerms& terms, double longest_s) {
   if (candidates.empty()) return true;
   const Sharing& sharing = assignment.sharing;
   double own_s = sharing.least_seconds;
   for (const Share& share : sharing.shares) own_s = std::max(own_s, share.disk_seconds);
+  const auto has_cached_parts = [&] {
+    return assigner.has_cached_parts(assignment.estimate.piece, assignment.estimate.cuts.bits);
+  };
+  const bool waits = to_seconds(sharing.finish - terms.now) > longest_s && terms.priority != Priority::urgent;
+  if (waits && own_s > kLeastSecondsToSplit && has_cached_parts()) return true;
   if (own_s <= longest_s && sharing.finish <= terms.target) return false;
-  const bool gains_holders = std::ranges::any_of(candidates, [](const Drawer& one) { return one.region != 0; }) ||
-                             assigner.has_cached_parts(assignment.estimate.piece, assignment.estimate.cuts.bits);
+  const bool gains_holders =
+      std::ranges::any_of(candidates, [](const Drawer& one) { return one.region != 0; }) || has_cached_parts();
   if (gains_holders && own_s > longest_s) return true;
   if (sharing.finish <= terms.target) return false;
   return terms.priority != Priority::urgent && (gains_holders || sharing.finish - from_seconds(own_s) < terms.target);
