@@ -62,8 +62,9 @@ class FrameWork {
   LimitedBy limited_by(const Manifest& manifest, RayGrid grid) const;
 
   Overdue overdue() const;
-  Overdue overdue_of_urgent_sketch() const {
-    return sketch_ && sketch_->plan().priority == Priority::urgent ? sketch_->overdue() : Overdue();
+  // Null unless one is under way.
+  const Pass* urgent_sketch() const {
+    return sketch_ && sketch_->plan().priority == Priority::urgent ? &*sketch_ : nullptr;
   }
   // Nothing for a task that is not of a pass under way.
   std::optional<RayGrid> grid_of(TaskId task) const;

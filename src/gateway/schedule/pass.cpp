@@ -422,6 +422,13 @@ bool Pass::is_being_drawn() const {
   });
 }
 
+void Pass::add_debtors(Time due, std::set<HolderId>& debtors) const {
+  for (const Attempt& attempt : dispatcher_.attempts()) {
+    if (attempt.owed && attempt.expected < due && !frame_.fleet.holders()[attempt.holder].is_silent)
+      debtors.insert(attempt.holder);
+  }
+}
+
 bool Pass::is_behind(Time now) const {
   double all = 0, done = 0;
   for (const Slot& slot : slots_) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/base/timing.h"
+#include "common/net/fleet.h"
 #include "common/protocol/receipts.h"
 #include "common/volume/far_places.h"
 
@@ -15,6 +16,8 @@ using namespace std::chrono_literals;
 
 // Holders' backlogs can show cancelled work until their next heartbeat.
 constexpr Duration kCancelledWorkShows = kTellingSilence;
+// A sketch's task is overdue by less for many small reasons.
+constexpr Duration kFarBehind = 100ms;
 
 // The same thing in the same colours, from about as far.
 bool is_turned(const View& before, const View& view) {
@@ -202,14 +205,7 @@ void Scheduler::tick(Time now) {
   delivery_.tick(now);
   fleet_.loop.set_lag(delivery_.lag());
   deliver(now);
-  if (now >= sampled_ + 10 * kTick) {
-    Overdue overdue, of_sketches;
-    for (const auto& [id, frame] : frames_) {
-      if (frame.work) overdue += frame.work->overdue(), of_sketches += frame.work->overdue_of_urgent_sketch();
-    }
-    fleet_.sample(overdue, of_sketches, sampled_ = now);
-    if (fleet_.prices.is_contended() && spdlog::should_log(spdlog::level::debug)) log_load(fleet_, now);
-  }
+  if (now >= sampled_ + 10 * kTick) sample_load(now);
   for (auto next = frames_.begin(); next != frames_.end();) {
     Frame& frame = next++->second;
     update_times(frame);
@@ -226,6 +222,26 @@ void Scheduler::tick(Time now) {
   deliver(now);
 }
 
+// When most holders are far behind with sketches, the fleet is not what its last reports say. Passes that were planned
+// by those would be handed back task by task, in the time that the sketches need.
+void Scheduler::sample_load(Time now) {
+  Overdue overdue, of_sketches;
+  std::set<HolderId> far_behind;
+  for (const auto& [id, frame] : frames_) {
+    if (!frame.work) continue;
+    overdue += frame.work->overdue();
+    if (const Pass* sketch = frame.work->urgent_sketch()) {
+      of_sketches += sketch->overdue();
+      sketch->add_debtors(now - kFarBehind, far_behind);
+    }
+  }
+  if (!far_behind.empty() &&
+      2 * std::ssize(far_behind) > std::ranges::count(fleet_.holders(), Standing::well, &HolderModel::standing))
+    speeds_known_from_ = now + kHeartbeat;
+  fleet_.sample(overdue, of_sketches, sampled_ = now);
+  if (fleet_.prices.is_contended() && spdlog::should_log(spdlog::level::debug)) log_load(fleet_, now);
+}
+
 void Scheduler::update_times(Frame& frame) {
   if (frame.times.last_joined) return;
   frame.times.finish = delivery_.drawing_deadline(frame.id);
@@ -234,7 +250,7 @@ void Scheduler::update_times(Frame& frame) {
 }
 
 void Scheduler::refine(Frame& frame, Time now) {
-  if (frame.trial || !frame.work->wants_pass(now)) return;
+  if (frame.trial || now < std::min(speeds_known_from_, frame.times.rescue()) || !frame.work->wants_pass(now)) return;
   const TimedStep step("plan", frame.id);
   const RayGrid densest = delivery_.expect_pass(frame.id, 0, now);
   update_times(frame);

@@ -121,6 +121,7 @@ class Scheduler {
   FrameWork::Terms terms_of(const Frame& frame, Style style) const;
   std::unique_ptr<FrameWork> make_work(Frame& frame, std::shared_ptr<const RankedView> ranked_view, Time now);
   void update_times(Frame& frame);
+  void sample_load(Time now);
   void refine(Frame& frame, Time now);
   void advance(Frame& frame, Time now);
   void deliver(Time now);
@@ -148,6 +149,7 @@ class Scheduler {
   std::map<FrameId, Frame> frames_;
   uint64_t last_id_ = 0;
   Time sampled_;
+  Time speeds_known_from_;  // No finer pass is planned before.
   Time abandoned_;  // When a user last left a frame that was under way.
 };
 

@@ -67,5 +67,15 @@ TEST_F(Slowdown, SketchesThatAnyHolderCanDrawAreNotAllDrawnByEach) {
   EXPECT_EQ(broken_frames(0.3), 0);
 }
 
+// One holder is through its sketch, and the others have yet to report that they have slowed down.
+TEST_F(Slowdown, NoFinerPassIsPlannedUntilHoldersThatAreFarBehindHaveReported) {
+  const auto is_finer = [](const SentTask& task) { return task.task.priority != Priority::urgent; };
+  request(std::nullopt, kLimitMs);
+  run_for(200ms, none_answers);
+  run_for(200ms, all_draw);
+  EXPECT_EQ(std::ranges::count_if(sent, is_finer), 0);
+  EXPECT_THAT(run_to_end(all_draw).levels, testing::Each(0));
+}
+
 }  // namespace
 }  // namespace dlvr
