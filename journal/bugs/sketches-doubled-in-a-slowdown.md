@@ -46,3 +46,27 @@ A POST's second pass now begins one sketch later, as a stream's always has. What
 **Still open.** Sketches that need 70% of the limit break, since their first tries were shared out when they seemed to cost nothing. `slowdown_test.cpp` has that as a strict expected failure.
 
 **Tests.** `test_failover_at_peak.py` now excuses nothing. `SketchesThatAnyHolderCanDrawAreNotAllDrawnByEach`, `APassWhoseLastResortsAreHandedBackIsGivenUp`, `OneFramesSketchDoesNotWaitForAnothersInItsTurn` and `APostsSketchHasAHeadStartToo` hold the fixes.
+
+## It came back
+
+The test failed again on a machine of 32 cores: one frame's sketch never came. The last row above had left a margin of a tenth, which was too little.
+
+The holders' timings showed that sketches took only 60 of their 400 ms. The first frames had their sketches after 0.2 s, and then ordered some 900 tasks of finer passes, by the speeds of holders that had yet to end a turn.
+Those were taken, read for, lent for and handed back while the later frames' sketches waited. With no finer pass at all, the slowest sketch took 0.8 to 1.2 s.
+
+Holders had 32 threads on eight busy cores. Each cell is the slowest sketch of a case, in seconds, over ten cases unless it says otherwise.
+
+| change | slowed 60 times | slowed 120 times |
+|---|---|---|
+| None | 1.4 to 2.6 | all ten cases failed |
+| No finer pass while holders report over 0.25 s of sketches | 1.7 to 2.3 | |
+| That, and a holder wakes its threads one by one | 1.5 to 2.6 | |
+| That, and a holder tells of a slowdown before its turn ends | 1.5 to 3.0 | |
+| **No finer pass while most holders are 0.1 s behind with sketches, nor for a heartbeat afterwards** | 0.8 to 1.6, in eight cases | two failed |
+| That, and threads are woken one by one | | two failed |
+| That, and a slowdown is told at once too | | six failed |
+
+**Wrong guesses.** One holder went on reporting its old speed for 1.7 s, and each order woke 32 threads, so we mended both first. Neither helped, and neither was kept.
+The reported backlog is no use either, since it rests on the same old speeds. Only the gateway's own clock knows in time.
+
+`NoFinerPassIsPlannedUntilHoldersThatAreFarBehindHaveReported` holds the fix. The cluster test is unchanged.
