@@ -49,7 +49,7 @@ class Pass {
   // Whether a piece would be left with neither a picture nor an event, should its holders stay silent.
   bool lacks_receipts(Time now) const;
   const Overdue& overdue() const { return dispatcher_.tally().overdue; }
-  // Adds the holders that are heard from, and still owe what was expected before `due`.
+  // Adds the holders that are not silent, and still owe what was expected before `due`.
   void add_debtors(Time due, std::set<HolderId>& debtors) const;
   double effort_bias() const { return dispatcher_.effort_bias(); }
   // How long it takes in all, going by those answers.

@@ -235,7 +235,9 @@ void Scheduler::sample_load(Time now) {
       sketch->add_debtors(now - kFarBehind, far_behind);
     }
   }
-  if (!far_behind.empty() &&
+  // If none of them is heard, the fault may lie on the way.
+  const auto is_heard = [&](HolderId id) { return fleet_.holders()[id].last_heard > now - kFarBehind; };
+  if (std::ranges::any_of(far_behind, is_heard) &&
       2 * std::ssize(far_behind) > std::ranges::count(fleet_.holders(), Standing::well, &HolderModel::standing))
     speeds_known_from_ = now + kHeartbeat;
   fleet_.sample(overdue, of_sketches, sampled_ = now);
@@ -250,7 +252,8 @@ void Scheduler::update_times(Frame& frame) {
 }
 
 void Scheduler::refine(Frame& frame, Time now) {
-  if (frame.trial || now < std::min(speeds_known_from_, frame.times.rescue()) || !frame.work->wants_pass(now)) return;
+  const Time longest_wait = frame.times.arrived + (frame.times.finish - frame.times.arrived) / 3;
+  if (frame.trial || now < std::min(speeds_known_from_, longest_wait) || !frame.work->wants_pass(now)) return;
   const TimedStep step("plan", frame.id);
   const RayGrid densest = delivery_.expect_pass(frame.id, 0, now);
   update_times(frame);

@@ -149,7 +149,7 @@ class Scheduler {
   std::map<FrameId, Frame> frames_;
   uint64_t last_id_ = 0;
   Time sampled_;
-  Time speeds_known_from_;  // No finer pass is planned before.
+  Time speeds_known_from_;  // Finer passes wait for it, for up to a third of their frames' time.
   Time abandoned_;  // When a user last left a frame that was under way.
 };
 

@@ -67,11 +67,13 @@ TEST_F(Slowdown, SketchesThatAnyHolderCanDrawAreNotAllDrawnByEach) {
   EXPECT_EQ(broken_frames(0.3), 0);
 }
 
-// One holder is through its sketch, and the others have yet to report that they have slowed down.
+// Their heartbeats still give the old speed.
 TEST_F(Slowdown, NoFinerPassIsPlannedUntilHoldersThatAreFarBehindHaveReported) {
   const auto is_finer = [](const SentTask& task) { return task.task.priority != Priority::urgent; };
   request(std::nullopt, kLimitMs);
-  run_for(200ms, none_answers);
+  run_for(150ms, none_answers);
+  for (HolderId id = 0; id < kTestHolders; ++id) scheduler.fleet().note_load(id, {}, now);
+  run_for(50ms, none_answers);
   run_for(200ms, all_draw);
   EXPECT_EQ(std::ranges::count_if(sent, is_finer), 0);
   EXPECT_THAT(run_to_end(all_draw).levels, testing::Each(0));
