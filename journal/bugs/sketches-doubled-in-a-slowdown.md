@@ -66,7 +66,7 @@ Holders had 32 threads on eight busy cores. Each cell is the slowest sketch of a
 | That, and threads are woken one by one | | two failed |
 | That, and a slowdown is told at once too | | six failed |
 
-That rule broke three scripted tests, in which no holder is heard from at all, or all answers are late by the same half second. So it now holds only while one of those holders is heard, and for a third of a frame's time at most. FINAL
+That rule broke three scripted tests, in which no holder is heard from at all, or all answers are late by the same half second. So it now holds only while one of those holders is heard, and for a third of a frame's time at most. In that form the slowest sketch took 0.8 to 1.9 s, with a median of 1.1 against 2.1, and four of ten cases failed at 120 times.
 
 **Wrong guesses.** One holder went on reporting its old speed for 1.7 s, and each order woke 32 threads, so we mended both first. Neither helped, and neither was kept.
 The reported backlog is no use either, since it rests on the same old speeds. Only the gateway's own clock knows in time.
