@@ -24,6 +24,9 @@ constexpr size_t kMostRecordsPerWrite = 8;
 constexpr Duration kPromptWrite = std::chrono::milliseconds(1);
 constexpr size_t kMostChunkHeaderBytes = 64;
 
+// So little passes any link at once, and to meter it would take four calls to the system.
+constexpr size_t kLeastMeteredBytes = 8 << 10;
+
 constexpr Duration kLookAtUnsent = std::chrono::seconds(1);
 constexpr uint32_t kStuckAfterMs = 2000;
 
@@ -251,7 +254,8 @@ void TlsConnection::write(std::vector<std::byte> bytes) {
 void TlsConnection::watch_socket() {
   const bool scavenges = unsent_bytes(Lane::background) >= Scavenger::kFewestBytes;
   if (!scavenges) scavenger_.reset();
-  if (unsent_frame_bytes() == 0 && !spell_.began && unsent_bulk_bytes() == 0) return void(unmetered_bytes_ = 0);
+  if (unsent_frame_bytes() < kLeastMeteredBytes && !spell_.began && unsent_bulk_bytes() == 0)
+    return void(unmetered_bytes_ = 0);
   const SendState state = SendState::of(stream_->lowest_layer().native_handle());
   meter_uplink(state);
   if (scavenges && !scavenger_) scavenger_.emplace(shared_.scavengers, state, Clock::now());

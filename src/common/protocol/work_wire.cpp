@@ -36,6 +36,15 @@ Market decode_market(const Floats& numbers) {
   return {bounded(numbers[0], kMost), {bounded(numbers[1], kMost), bounded(numbers[2], kMost)}};
 }
 
+void encode_read_costs(const ReadCosts& reads, Floats& numbers) {
+  numbers.Reserve(sizeof reads / sizeof(float));
+  for (const auto* costs : {&reads.cold, &reads.warm}) {
+    for (const ReadCost& cost : *costs) {
+      for (const float figure : {cost.disk_s, cost.effort, cost.misses}) numbers.Add(figure);
+    }
+  }
+}
+
 wire::Transfer encode_transfer(const Transfer& transfer) {
   wire::Transfer message;
   message.set_log(transfer.scale == Scale::log);
@@ -262,16 +271,11 @@ Order OrderDecoder::decode(const wire::Order& message) {
   return order;
 }
 
-wire::Load to_wire(const HolderLoad& load) {
+wire::Load to_wire(const HolderLoad& load, bool has_read_costs) {
   wire::Load message;
   message.set_speed(load.speed);
   message.set_usual_speed(load.usual_speed);
-  message.mutable_reads()->Reserve(sizeof load.reads / sizeof(float));
-  for (const auto* costs : {&load.reads.cold, &load.reads.warm}) {
-    for (const ReadCost& cost : *costs) {
-      for (const float figure : {cost.disk_s, cost.effort, cost.misses}) message.add_reads(figure);
-    }
-  }
+  if (has_read_costs) encode_read_costs(load.reads, *message.mutable_reads());
   message.set_urgent_backlog_s(load.backlog_s[0]);
   message.set_pressing_backlog_s(load.backlog_s[1]);
   message.set_backlog_s(load.backlog_s[2]);

@@ -29,7 +29,7 @@ class OrderDecoder {
   std::array<Transfer, kTransferSlots> transfers_;
 };
 
-wire::Load to_wire(const HolderLoad& load);
+wire::Load to_wire(const HolderLoad& load, bool has_read_costs = true);
 HolderLoad from_wire(const wire::Load& message);
 
 wire::TaskResult to_wire(TaskResult result);

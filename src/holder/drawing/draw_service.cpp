@@ -88,8 +88,7 @@ DrawService::DrawService(Node& node, Store& store)
   spawn(node.loop(), await_answers());
 }
 
-DrawService::Told::Told(HolderLoad measured) : whole(to_wire(measured)), load(whole) {
-  load.clear_reads();
+DrawService::Told::Told(HolderLoad now) : measured(std::move(now)), load(to_wire(measured, false)) {
   measured.bricks.sort();
   bricks = std::make_shared<const LargeBricks>(std::move(measured.bricks));
 }
@@ -105,7 +104,8 @@ void DrawService::tell_load(Gateway& gateway, const Told& told) {
   tell_bricks(gateway, told);
   const bool is_due = gateway.last_told >= gateway.read_costs_due;
   if (is_due) gateway.read_costs_due = gateway.last_told + kReadCostsLast;
-  gateway.connection->send(to_heartbeat(gateway.with_receipt(is_due ? told.whole : told.load), gateway.last_told));
+  wire::Load load = gateway.with_receipt(is_due ? to_wire(told.measured) : told.load);
+  gateway.connection->send(to_heartbeat(std::move(load), gateway.last_told));
 }
 
 HolderLoad DrawService::load() {
@@ -189,17 +189,24 @@ void DrawService::take_order(const ConnectionPtr& from, const wire::Order& messa
     return queue.size();
   });
   for (std::shared_ptr<Job>& job : borrowing) spawn(node_.loop(), borrow_for(std::move(job)));
-  if (!std::exchange(review_due_, true))
-    spawn(node_.loop(), review_orders(queued * kReviewPausePerTask, gateway->first));
+  if (!std::exchange(review_due_, true)) review_soon(queued * kReviewPausePerTask, gateway->first);
+}
+
+void DrawService::review_soon(Duration pause, Requester first) {
+  if (pause <= kShortestReviewPause) return asio::post(node_.loop(), [this, first] { review_orders(first); });
+  review_timer_.expires_after(pause);
+  review_timer_.async_wait([this, first](boost::system::error_code error) {
+    if (!error) review_orders(first);
+  });
 }
 
 // Hands back what new orders have made late, and tells the other gateways of the load.
-Async<> DrawService::review_orders(Duration pause, Requester first) {
-  if (pause > kShortestReviewPause) co_await sleep_for(pause);
+void DrawService::review_orders(Requester first) {
   review_due_ = false;
   decline_late();
+  if (news_.is_quiet(Clock::now())) return;
   const HolderLoad load_now = load();
-  if (!news_.is_news(load_now, gateways_.size(), Clock::now())) co_return;
+  if (!news_.is_news(load_now, gateways_.size(), Clock::now())) return;
   const Told news(load_now);
   for (auto& [requester, other] : gateways_) {
     if (requester != first) tell_load(other, news);
@@ -301,6 +308,7 @@ void DrawService::send_answers() {
           report.results_size() == 1 ? answer_tag(report.results(0).frame(), report.results(0).task()) : 0;
       gateway.connection->send(report, lane, {}, tag);
     }
+    uplink_.note_sent(requester);
   }
   uplink_.update();
 }

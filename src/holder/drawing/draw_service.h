@@ -44,8 +44,9 @@ class DrawService {
 
   // A load as it is sent.
   struct Told {
-    explicit Told(HolderLoad measured);
-    wire::Load whole, load;  // With its read costs, and without.
+    explicit Told(HolderLoad now);
+    HolderLoad measured;
+    wire::Load load;  // Without its read costs.
     std::shared_ptr<const LargeBricks> bricks;
   };
 
@@ -55,7 +56,8 @@ class DrawService {
   void add_metrics(Metrics& metrics);
   void welcome(const ConnectionPtr& connection);
   void take_order(const ConnectionPtr& from, const wire::Order& message);
-  Async<> review_orders(Duration pause, Requester first);
+  void review_soon(Duration pause, Requester first);
+  void review_orders(Requester first);
   Async<> confirm_orders(Requester requester);
   Async<> borrow_for(std::shared_ptr<Job> job);
   void decline_late();
@@ -73,6 +75,7 @@ class DrawService {
   std::map<Requester, Gateway> gateways_;
   LoadNews news_;
   bool review_due_ = false;
+  asio::steady_timer review_timer_{node_.loop()};
   std::atomic<bool> answers_posted_ = false;
   // Unlike a post, it takes no lock that a drawing thread could be holding when it loses its core.
   asio::posix::stream_descriptor answers_bell_;

@@ -25,8 +25,8 @@ UplinkWatch::UplinkWatch(Endpoint& endpoint, DrawThreads& draw_threads)
 
 void UplinkWatch::add(Requester requester, const ConnectionPtr& connection) {
   outlets_[requester] = {connection};
-  connection->on_close([this, requester] { outlets_.erase(requester); });
-  if (endpoint_.uplink_bytes_per_s() == 0 && probed_.expired()) probe(connection);
+  connection->on_close([this, requester] { outlets_.erase(requester), sending_.erase(requester); });
+  if (endpoint_.uplink_bytes_per_s() == 0 && probed_.expired()) probe(requester);
 }
 
 size_t UplinkWatch::unsent_bytes() const {
@@ -38,8 +38,11 @@ size_t UplinkWatch::unsent_bytes() const {
 void UplinkWatch::update() {
   const Time now = Clock::now();
   Uplink uplink{endpoint_.uplink_bytes_per_s()};
-  for (auto& [requester, outlet] : outlets_) {
+  for (auto next = sending_.begin(); next != sending_.end();) {
+    const Requester requester = *next;
+    Outlet& outlet = outlets_.at(requester);
     const size_t unsent = outlet.connection->unsent_frame_bytes();
+    next = unsent > 0 ? next + 1 : sending_.erase(next);
     const size_t before = std::exchange(outlet.unsent_bytes, unsent);
     if (unsent < before || before == 0) outlet.last_moved = now;
     if (now < outlet.last_moved + kStalledAfter) {
@@ -82,11 +85,13 @@ Async<> UplinkWatch::keep_probing() {
     if (now < due || outlets_.empty() || unsent_bytes() > 0) continue;
     if (!draw_threads_.with_queue([](const DrawQueue& queue) { return queue.is_idle(); })) continue;
     due = now + std::clamp(3 * (now - known_since), 2 * kShortestProbeGap, kLongestProbeGap);
-    probe(std::next(outlets_.begin(), random_id() % outlets_.size())->second.connection);
+    probe(std::next(outlets_.begin(), random_id() % outlets_.size())->first);
   }
 }
 
-void UplinkWatch::probe(const ConnectionPtr& connection) {
+void UplinkWatch::probe(Requester requester) {
+  const ConnectionPtr& connection = outlets_.at(requester).connection;
+  note_sent(requester);
   const Attachment padding = Attachment::of(std::string(kProbePieceBytes, 0));
   for (int n = 0; n < kProbePieces; ++n) connection->send(wire::Padding(), Lane::frame, padding, kProbeTag);
   probed_ = connection;

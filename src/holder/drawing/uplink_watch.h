@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/steady_timer.hpp>
+#include <boost/container/flat_set.hpp>
 
 #include <map>
 
@@ -17,6 +18,8 @@ class UplinkWatch {
   // Results for `requester` leave by this connection, until it closes.
   void add(Requester requester, const ConnectionPtr& connection);
 
+  // Results have been handed to that connection.
+  void note_sent(Requester requester) { sending_.insert(requester); }
   // Call it before the queue decides anything, and after sending.
   void update();
   // Calls off what is left of a probe, since results are to come.
@@ -32,11 +35,12 @@ class UplinkWatch {
   };
 
   Async<> keep_probing();
-  void probe(const ConnectionPtr& connection);
+  void probe(Requester requester);
 
   Endpoint& endpoint_;
   DrawThreads& draw_threads_;
   std::map<Requester, Outlet> outlets_;
+  boost::container::flat_set<Requester> sending_;  // The outlets that may have unsent bytes.
   asio::steady_timer timer_;
   bool timer_set_ = false;
   std::weak_ptr<Connection> probed_;

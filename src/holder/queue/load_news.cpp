@@ -18,7 +18,7 @@ bool LoadNews::is_news(const HolderLoad& load, size_t gateways, Time now) {
   const std::array free_at{now + from_seconds(load.backlog_s[0]),
                            now + from_seconds(load.backlog_s[static_cast<int>(Priority::normal)])};
   const auto growth_s = [&](int n) { return to_seconds(free_at[n] - std::max(told_free_at_[n], now)); };
-  if (now < quiet_until_ || (growth_s(0) < kNotableUrgentSeconds && growth_s(1) < kNotableNormalSeconds)) return false;
+  if (is_quiet(now) || (growth_s(0) < kNotableUrgentSeconds && growth_s(1) < kNotableNormalSeconds)) return false;
   told_free_at_ = free_at;
   const double message_s = load.speed > 0 ? kEffortPerMessage / load.speed : 0;
   quiet_until_ = now + from_seconds(std::max(kQuietSecondsPerGateway, message_s / kShareOfProcessor) * gateways);

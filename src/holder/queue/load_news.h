@@ -10,6 +10,8 @@ class LoadNews {
  public:
   // Ask after each order. If it is news, it counts as told.
   bool is_news(const HolderLoad& load, size_t gateways, Time now);
+  // Whether nothing would be news yet.
+  bool is_quiet(Time now) const { return now < quiet_until_; }
 
  private:
   std::array<Time, 2> told_free_at_{};  // For urgent and for normal work.

@@ -11,7 +11,10 @@ namespace {
 // A region may serve both whole blocks and parts, and its range is then one of parts.
 void widen(TreeRange& range, const TreeBox& box, const BlockTree& tree) {
   if (box.depth == range.depth) {
-    range.places = enclosing(range.places, IndexBox::of(box.at));
+    for (int axis = 0; axis < 3; ++axis) {
+      range.places.low[axis] = std::min(range.places.low[axis], box.at[axis]);
+      range.places.high[axis] = std::max(range.places.high[axis], box.at[axis] + 1);
+    }
     return;
   }
   if (box.depth > range.depth) {
@@ -48,7 +51,9 @@ TaskBricks bricks_of(const Subject& subject, const Task& task) {
     return static_cast<int32_t>(uses.size() - 1);
   };
   // A region's blocks at one level share a brick, and so do a block's parts.
-  boost::unordered_flat_map<uint64_t, int32_t> shared;
+  std::array<int32_t, kLevels> of_region{};
+  of_region.fill(TaskBricks::kNone);
+  boost::unordered_flat_map<uint64_t, int32_t> of_block;
   // A sketch of a refined mesh lists tens of thousands of leaves between its rays. A prefetch has no stripes or view.
   const auto sieve =
       task.ids.empty() || !task.stripes ? std::nullopt : std::optional(RaySieve(subject.view, task.stripes));
@@ -57,9 +62,12 @@ TaskBricks bricks_of(const Subject& subject, const Task& task) {
     if (sieve && !sieve->may_meet(tree.bounds_of(block.box))) {
       use = TaskBricks::kNone;
     } else if (task.region || (block.box.is_part() && !task.from_parts)) {
-      const auto [known, is_new] = shared.try_emplace(uint64_t{task.region ? 0 : block.id} * kLevels + block.level);
-      if (is_new) known->second = add(block);
-      widen(uses[use = known->second].drawn, block.box, tree);
+      int32_t& shared =
+          task.region
+              ? of_region[block.level]
+              : of_block.try_emplace(uint64_t{block.id} * kLevels + block.level, TaskBricks::kNone).first->second;
+      if (shared == TaskBricks::kNone) shared = add(block);
+      widen(uses[use = shared].drawn, block.box, tree);
     } else {
       use = add(block);
     }
