@@ -167,6 +167,14 @@ struct Fleet::State {
     if (!std::exchange(member.is_dialable, true)) tell(liveness_observers, member);
   }
 
+  Async<Parcel<wire::Leaving>> note_leaving(Incoming<wire::Leaving> notice) {
+    if (const auto member = by_connection.find(notice.from.get()); member != by_connection.end()) {
+      member->second->is_leaving = true;
+      tell(liveness_observers, *member->second);
+    }
+    co_return Parcel<wire::Leaving>();
+  }
+
   void start_dials() {
     busy_dials.erase(busy_dials.begin(), busy_dials.lower_bound({Clock::now(), 0}));
     const TimeSlice slice;  // The next tick, or the next dial that ends, carries on.
@@ -213,6 +221,7 @@ struct Fleet::State {
   void attach(const MemberPtr& member, const ConnectionPtr& connection) {
     if (member->is_new()) dials_settled = {};
     member->was_met = true;
+    member->is_leaving = false;
     member->connection = connection;
     member->silence = {};
     regions->expect_everything(member->id);
@@ -361,6 +370,8 @@ Fleet::Fleet(Endpoint& endpoint) : state_(std::make_unique<State>(endpoint)) {
   endpoint.router().on<wire::Bricks>(Role::holder, [](const Incoming<wire::Bricks>&) {});
   endpoint.router().on<wire::Regions>(Role::holder, [](const Incoming<wire::Regions>&) {});
   endpoint.router().serve<wire::Offer, wire::Offer>(Role::holder, std::bind_front(&State::consider, state_.get()));
+  endpoint.router().serve<wire::Leaving, wire::Leaving>(
+      Role::holder, std::bind_front(&State::note_leaving, state_.get()), Lane::frame);
   spawn(endpoint.loop(), state_->watch());
 }
 

@@ -32,6 +32,7 @@ struct FleetMember {
   ConnectionPtr connection;  // Null while there is none. A quiet or failed member may still have one.
   wire::Load load;           // The latest speeds and link, and no more. All zero before the first.
   bool is_dialable = true;   // Unless it has called or was doubted, and no dial has reached it since.
+  bool is_leaving = false;   // It will finish what it has accepted, and then stop.
   Duration round_trip{};     // Measured on the control lane, leaving out passing queues.
 
   // It is new, and there is no knowing yet whether it is up.
@@ -90,7 +91,7 @@ class Fleet {
   void on_connect(Observer observer);
   // The connection is gone, and with it all that was asked over it.
   void on_disconnect(Observer observer);
-  // `liveness` has changed, or the member is new, or has turned out to be dialable.
+  // `liveness` has changed, or the member is new, or has turned out to be dialable, or is leaving.
   void on_liveness(Observer observer);
   // Sets the one taker of heartbeats and reports.
   void on_news(std::function<void(const FleetMember&, HolderNews&)> taker);

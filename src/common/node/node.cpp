@@ -124,7 +124,7 @@ StatusAnswer Node::answer(const StatusRequest& request) {
   if (request.path == "/heap") return {200, fmt::format("{}\n", allocated_bytes())};
   if (request.path == "/fault") return inject_fault(request);
   if (request.path != "/healthz") return {404, "try /metrics or /healthz\n"};
-  std::string problems;
+  std::string problems = is_leaving_ ? "it is stopping\n" : "";
   for (const auto& check : health_checks_) {
     if (const std::string problem = check(); !problem.empty()) problems += problem + "\n";
   }
@@ -151,14 +151,25 @@ StatusAnswer Node::inject_fault(const StatusRequest& request) {
   return {200, "ok\n"};
 }
 
+Async<> Node::leave_at_signal() {
+  asio::signal_set signals(loop_, SIGTERM, SIGINT);
+  co_await signals.async_wait(asio::use_awaitable);
+  is_leaving_ = true;
+  const auto stop = [this](auto... /*outcome*/) { loop_.stop(); };
+  signals.async_wait(stop);
+  asio::steady_timer patience(loop_, kLongestLeave);
+  patience.async_wait(stop);
+  if (finish_) co_await finish_();
+  stop();
+}
+
 void Node::run() {
   const bool is_holder = config_.role == Role::holder;
   const Roles callers = is_holder ? Roles{Role::gateway, Role::holder, Role::anonymous} : Role::holder;
   if (!config_.listen.empty()) endpoint_.listen(config_.listen, callers);
   spdlog::info("{} in group {} listens on {}", to_string(config_.role), config_.group,
                config_.listen.empty() ? "no port" : config_.listen);
-  asio::signal_set signals(loop_, SIGTERM, SIGINT);
-  signals.async_wait([this](auto /*error*/, int /*signal*/) { loop_.stop(); });
+  spawn(loop_, leave_at_signal());
   try {
     if (is_holder) {
       loop_.run();

@@ -50,21 +50,28 @@ class Node {
   // `dlvr up` waits for that on every gateway.
   void add_health_check(std::function<std::string()> problem);
 
+  // Sets what to finish at SIGTERM or SIGINT. It gets kLongestLeave at most, and a second signal cuts it short.
+  void on_leave(std::function<Async<>()> finish) { finish_ = std::move(finish); }
+  bool is_leaving() const { return is_leaving_; }
+  // Enough for a frame with the usual limit.
+  static constexpr Duration kLongestLeave = std::chrono::seconds(3);
+
   // Adds what to do at SIGTERM or SIGINT, once the loop has stopped for good.
   void on_stop(std::function<void()> last_step) { last_steps_.push_back(std::move(last_step)); }
 
-  // Stops as at SIGTERM, and then runs again in the same process.
+  // Stops at once, and then runs again in the same process.
   void restart() {
     restarts_ = true;
     loop_.stop();
   }
 
-  // Listens on `listen`, if it has one, and runs the loop on this thread. SIGTERM and SIGINT end the process on
-  // the spot, without destructors: a node must survive a crash anyway, so that is its only way to stop.
+  // Listens on `listen`, if it has one, and runs the loop on this thread. SIGTERM and SIGINT end the process after
+  // on_leave(), without destructors: a node must survive a crash anyway, so that is its only way to stop.
   [[noreturn]] void run();
 
  private:
   void add_own_metrics();
+  Async<> leave_at_signal();
   Async<> summon(std::string gateway, wire::Summon request);
   StatusAnswer answer(const StatusRequest& request);
   StatusAnswer inject_fault(const StatusRequest& request);
@@ -78,7 +85,8 @@ class Node {
   std::unique_ptr<GatewayLines> gateway_lines_;
   Relay relay_{endpoint_, std::bind_front(&Node::summon, this)};
   std::atomic<double> fault_slowdown_ = 1;
-  bool restarts_ = false;
+  bool restarts_ = false, is_leaving_ = false;
+  std::function<Async<>()> finish_;
   std::vector<std::function<std::string()>> health_checks_;
   std::vector<std::function<void()>> last_steps_;
 };

@@ -23,6 +23,7 @@ struct ApiContext {
   AnonymousConnections anonymous;
   SharedSendMeter sends;
   size_t connections = 0, streams = 0;
+  size_t answers_owed = 0;  // To frames' requests. Each counts at least once, from its arrival until it has been sent.
 };
 
 // The name under which threads and memory are shared out. Each connection of the cluster's own token counts as a user.

@@ -97,7 +97,7 @@ class Exchange {
     if (!api_.data.started()) throw Fault(FaultKind::unavailable, kCutOff, "this gateway has been retired");
   }
 
-  // Returns nothing after a WebSocket has come and gone.
+  // Returns nothing after a WebSocket has come and gone, or to send the client to another gateway.
   Async<std::optional<Answer>> respond() {
     Call call{api_, *caller_, Clock::now()};
     require_service();
@@ -109,6 +109,9 @@ class Exchange {
 
     const Route& route = find_route(is_head() ? "GET" : parser_.get().method_string(), parser_.get().target(), call);
     only_reads_ = route.rights <= Rights::read;
+    const bool is_frame = route.kind() == CallKind::frame;
+    if ((is_frame || !route.answer) && api_.node.is_leaving()) co_return std::nullopt;
+    if (is_frame) owed_ = Tally(api_.answers_owed);
     if (route.rights) permit_ = co_await authorize(*route.rights, route.kind(), call.arrived);
     call.permit = permit_;
     admitted_ = true;
@@ -363,6 +366,7 @@ class Exchange {
   Permit permit_;
   std::optional<BlockTraffic::Transfer> transfer_;  // Of the block that is the answer.
   Tally unread_;                                    // Of any other.
+  Tally owed_;
   bool is_data_ = false;                            // As against a refusal, or the outcome of a change.
   size_t bytes_ahead_ = 0;                          // Of the answer, which require_listener() has sent.
   bool from_gateway_page_ = false, only_reads_ = true, is_in_lines_ = false;

@@ -37,6 +37,9 @@ ApiServer::ApiServer(Node& node, asio::thread_pool& workers, DataService& data, 
   node.metrics().gauge("dlvr_client_link_narrowed", "1 once sending to different clients has shown a limit.",
                        [this] { return std::isfinite(api_.sends.bytes_per_s(Clock::now())); });
   node.add_health_check([&] { return data.started() && !node.fleet().has_met_all() ? "still dialling holders" : ""; });
+  node.on_leave([this]() -> Async<> {
+    while (api_.answers_owed > 0) co_await sleep_for(std::chrono::milliseconds(10));
+  });
   listen_tcp(node.loop(), node.config().gateway.http_listen, [this](asio::ip::tcp::socket socket) -> Async<> {
     // Without the catalog and the holders it could only keep a frame waiting. Hanging up sends the client to another
     // gateway.

@@ -62,6 +62,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       co_await socket_.async_read_some(buffer, 0, asio::use_awaitable);
       const Time began = caller_->last_received();
       if (!socket_.is_message_done()) co_await socket_.async_read(buffer, asio::use_awaitable);
+      if (api_.node.is_leaving()) co_return close();  // The client has all its time left for another gateway.
       const Time now = Clock::now();
       writer_.note_request();
       // Its time on the client's link is counted apart. On the gateway's link it may have taken far longer.
@@ -127,7 +128,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   // Requests are parsed in order, and then resolved side by side, so one that waits for the catalog delays no other. If
   // a newer one starts first, the older is superseded, which keeps frames in order.
   Async<> handle(boost::beast::flat_buffer bytes, std::optional<Fault> refusal, Time received, Time read) {
-    const Tally resolving(resolving_);
+    const Tally resolving(resolving_), owed(api_.answers_owed);
     caller_->note_request(bytes.size());
     const std::string sharer = sharer_of(permit_, caller_.get());
     const auto parse = [&] {
@@ -164,7 +165,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     if (seq < started_seq_) return superseded(seq);
     started_seq_ = seq;
     if (!frames_) frames_ = api_.frames.open(permit_.user().name, *this);
-    under_way_[seq] = api_.blocks.make_way();
+    under_way_[seq] = {api_.blocks.make_way(), Tally(api_.answers_owed)};
     if (!std::exchange(watching_, true)) start_task(watch_permit());
     frames_->request(std::move(resolved.request), std::move(resolved.timestep), seq, arrived);
   }
@@ -181,10 +182,10 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   }
 
   void flush() {
-    if (!closed_ && !std::exchange(writing_, true)) start_task(write_all());
+    if (!closed_ && !std::exchange(writing_, true)) start_task(write_all(Tally(api_.answers_owed)));
   }
 
-  Async<> write_all() {
+  Async<> write_all(Tally /*owed*/) {
     try {
       while (outbox_.size() > 0 || writer_.wants_probe()) {
         const std::optional<Outbox::Message> message = outbox_.take();
@@ -243,7 +244,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   Tally waiting_picture_;
   std::optional<int64_t> last_seq_, started_seq_;
   size_t resolving_ = 0;
-  std::map<int64_t, Tally> under_way_;  // Started, and not ended.
+  std::map<int64_t, std::pair<Tally, Tally>> under_way_;  // Started, and not ended.
   bool writing_ = false, closed_ = false, watching_ = false;
   std::unique_ptr<FrameStream> frames_;
 };

@@ -128,6 +128,7 @@ void FrameService::note_standing(const FleetMember& member) {
                                                                 : Standing::doubtful;
   scheduler_.fleet().set_holder(member.id, member.name, standing, member.round_trip);
   scheduler_.fleet().set_group(member.id, member.group);
+  scheduler_.fleet().holders()[member.id].is_leaving = member.is_leaving;
 }
 
 void FrameService::take_news(const FleetMember& from, HolderNews& news) {

@@ -115,10 +115,7 @@ class Assigner {
   // A borrower has handed work back, and is not asked again. After several, nobody is.
   void shun(HolderId borrower) { shunned_.push_back(borrower); }
 
-  // Any other holder is used only where no such one will do.
-  bool is_well(HolderId holder) const {
-    return holders_[holder].standing == Standing::well && !holders_[holder].is_starved;
-  }
+  bool is_well(HolderId holder) const { return holders_[holder].is_well(); }
 
   const RankedView& ranked_view() const { return ranked_view_; }
   double capacity() const { return capacity_; }  // The fleet's, when the frame began.

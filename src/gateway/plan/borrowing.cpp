@@ -127,7 +127,7 @@ void Team::find_lenders_and_candidates() {
   };
   const auto is_usable = [&](HolderId holder) {
     return holder < of_.holders.size() && of_.holders[holder].standing == Standing::well &&
-           of_.fleet.loans.lends(holder);
+           !of_.holders[holder].is_leaving && of_.fleet.loans.lends(holder);
   };
   for (const HolderId holder : replicas_of(entries.front())) {
     if (is_usable(holder) && is_home(holder)) lenders_.push_back({holder, true});
@@ -324,7 +324,7 @@ std::vector<HolderId> idlest_holders(const FleetModel& fleet, std::span<const Ho
     // Gateways see the same reports, and should not all pick the same holders.
     const double luck = 1 + static_cast<double>(scramble(seed + id) % 1024) / 1024;
     const double effort = luck * holder.speed * (1 - holder.processor.wait_s(Priority::normal, now));
-    if (effort > 0 && holder.standing == Standing::well && fleet.loans.lends(id)) offers.emplace_back(-effort, id);
+    if (effort > 0 && holder.is_well() && fleet.loans.lends(id)) offers.emplace_back(-effort, id);
   }
   const size_t count = std::min(offers.size(), kIdleHolders);
   std::ranges::partial_sort(offers, offers.begin() + static_cast<ptrdiff_t>(count));

@@ -40,6 +40,7 @@ struct HolderModel {
   size_t group = 0;         // Its failure group, by the model's own count.
   double speed = 1e7;       // Effort a second.
   bool is_starved = false;  // Its owner has its cores. What it gets comes in fits, and cannot be planned with.
+  bool is_leaving = false;  // It finishes what it has, but may be gone before it could finish more.
   ReadCosts reads;
   double link_s_per_byte = 0;
   Duration round_trip{};
@@ -52,6 +53,8 @@ struct HolderModel {
   std::array<Style, 16> styles{};       // The last that it was sent, as many as a connection keeps.
   KnownBricks bricks;
 
+  // Any other holder gets new work only where no such one will do.
+  bool is_well() const { return standing == Standing::well && !is_starved && !is_leaving; }
   // Whether its last report took the place of all bookings.
   bool has_reported_orders() const;
   // By how much the urgent work that comes later will prolong its other work.

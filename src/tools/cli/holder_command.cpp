@@ -1,6 +1,7 @@
 #include <malloc.h>
 
 #include "common/base/priority.h"
+#include "holder/drawing/departure.h"
 #include "holder/drawing/draw_service.h"
 #include "holder/owner/limit_enforcer.h"
 #include "holder/reducing/derive_service.h"
@@ -32,6 +33,7 @@ void keep_freed_memory() {
                std::filesystem::path(config_file).replace_extension(".mounts")});
   if (!node.config().holder.trusts_cache) require_direct_reads(node.config().data_dir);
   DrawService drawing(node, store);
+  Departure departure(node, [&] { return drawing.load(); });
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
   DeriveService deriving(
       node, store, storage.room_to_derive(), [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
