@@ -73,14 +73,17 @@ class FreeHolder {
     load_.link_bytes_per_s = 12.5e6;
     for (BrickTag tag = 0; tag < LargeBricks::kMostListed; ++tag) load_.bricks.warm.push_back(scramble(++bricks_read_));
     load_.bricks.sort();
-    endpoint_.on_accept([this, &machine](const ConnectionPtr& gateway) {
-      (gateway_ = gateway)->send(announcement_of(machine.regions));
+    endpoint_.on_accept([this](const ConnectionPtr& gateway) {
+      gateway_ = gateway;
       tell_bricks();
       spawn(endpoint_.loop(), beat());
     });
     Router& router = endpoint_.router();
     router.on<wire::Order>(Role::gateway,
                            [this](const Incoming<wire::Order>& in) { take(decoder_.decode(in.message)); });
+    router.on<wire::KnownRegions>(Role::gateway, [&machine](const Incoming<wire::KnownRegions>& in) {
+      in.from->send(answer_to(in.message, machine.regions));
+    });
     router.on<wire::Cancel>(Role::gateway, [](const Incoming<wire::Cancel>&) {});
     router.serve<wire::Filler, wire::Filler>(Role::gateway,
                                              [](Incoming<wire::Filler> in) -> Async<Parcel<wire::Filler>> {

@@ -22,6 +22,7 @@ namespace dlvr {
 namespace {
 
 constexpr int kGroups = 6;
+constexpr int8_t kBitsOfParts = 6;
 constexpr size_t kPutsForEachCommit = 32;
 const Geometry kGeometry{.shape = {8192, 8192, 8192}, .block = 256};
 
@@ -31,7 +32,7 @@ struct Options {
 };
 
 using Holders = std::deque<StandInHolder>;
-using Loops = std::array<asio::io_context, 2>;  // One thread would be slower at handshakes than the gateway.
+using Loops = std::array<asio::io_context, 4>;  // Fewer threads would be slower at handshakes than the gateway.
 using Puts = std::vector<Txn::Put>;
 
 Async<> put_all(Etcd& etcd, Puts puts) {
@@ -47,6 +48,7 @@ Puts start_holders(Loops& loops, const Options& options, Holders& holders) {
   const Authority authority{read_text(options.authority_certificate), read_text(options.authority_key)};
   const std::string gateway = NodeConfig::load(options.config).advertise;
   Puts puts;
+  const auto list = std::make_shared<wire::HolderList>();
   for (uint32_t id = 0; id < kGroups * options.holders_in_group; ++id) {
     const Identity identity{fmt::format("stand-in{}", id), Role::holder, fmt::format("g{}", id % kGroups)};
     record::Holder holder;
@@ -55,6 +57,11 @@ Puts start_holders(Loops& loops, const Options& options, Holders& holders) {
     StandInHolder& stand_in = holders.emplace_back(loops[id % loops.size()], authority.issue(identity), gateway);
     holder.set_address(id % 100 < options.percent_calling ? "127.0.0.1:0" : stand_in.listen());
     puts.push_back({keys::kHolders + identity.name, holder.SerializeAsString()});
+    wire::HolderList::Holder& listed = *list->add_holders();
+    listed.set_name(identity.name);
+    listed.set_group(identity.group);
+    listed.set_address(holder.address());
+    stand_in.all_holders = list;
   }
   return puts;
 }
@@ -81,7 +88,8 @@ Puts deal_timestep(const TimestepKey& key, const std::vector<RegionSet>& sets, b
   const Fingerprint content = content_of(fingerprints);
   for (const RegionSet& set : sets) {
     for (const BlockId corner : set.corners) {
-      for (int n = 0; n < set.copies; ++n) holders[deal()].regions.push_back({key, set.finest, corner, content});
+      const RegionKey region{key, set.finest, corner, content, set.finest == 0 ? kBitsOfParts : int8_t{0}};
+      for (int n = 0; n < set.copies; ++n) holders[deal()].regions.push_back(region);
     }
   }
   return puts;
@@ -142,7 +150,7 @@ int main(int argc, char** argv) {
   Link link(catalog_loop, {});
   Etcd etcd(config.catalog.endpoints, CredentialFiles::of_catalog(config.keys_dir), link, workers);
   Holders holders;
-  const RegionCopies copies = parse_region_copies(config.policy.region_copies);
+  const RegionCopies copies = parse_region_copies(config.policy.region_copies, config.policy.part_copies);
   run_until_done(catalog_loop, fill(loops, options, etcd, copies, holders));
   std::cout << "filled\n" << std::flush;
   for (asio::io_context& loop : loops) std::thread([&loop] { loop.run(); }).detach();

@@ -5,6 +5,7 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "common/protocol/edits.h"
+#include "common/protocol/holder_names.h"
 #include "common/protocol/lost_tokens.pb.h"
 #include "common/protocol/region_wire.h"
 #include "common/reduction/columns.h"
@@ -51,8 +52,11 @@ void StandInHolder::serve(Answer answer, Duration work) {
 StandInHolder::StandInHolder(asio::io_context& loop, const Credentials& credentials, const std::string& gateway)
     : endpoint_(loop, credentials), lines_(endpoint_, {gateway}) {
   endpoint_.on_accept([this](const ConnectionPtr& gateway) {
-    (gateway_ = gateway)->send(announcement_of(regions));
+    gateway_ = gateway;
     spawn(endpoint_.loop(), beat(gateway));
+  });
+  endpoint_.router().on<wire::KnownRegions>(Role::gateway, [this](const Incoming<wire::KnownRegions>& known) {
+    known.from->send(answer_to(known.message, regions));
   });
   serve_blocks();
   serve_notes();
@@ -117,7 +121,9 @@ void StandInHolder::serve_reductions() {
 void StandInHolder::serve_notes() {
   serve<wire::AskLostTokens>([](const auto&) { return wire::LostTokens(); });
   serve<wire::KeepLostTokens>([](const auto&) { return wire::LostTokens(); });
-  serve<wire::ReadHolderList>([](const auto&) { return wire::HolderList(); });
+  serve<wire::ReadHolderList>([this](const wire::ReadHolderList& request) {
+    return request.unless_names() == digest_of_names(*all_holders) ? wire::HolderList() : *all_holders;
+  });
   serve<wire::ListUnreadable>([](const auto&) { return wire::ReceiptsKept(); });
   serve<wire::KeepReceipts>([](const auto&) { return wire::ReceiptsKept(); });
   serve<wire::TradeRevocations>([](const auto&) {
@@ -151,6 +157,7 @@ Async<> StandInHolder::beat(ConnectionPtr gateway) {
 wire::Inventory StandInHolder::inventory(const wire::TakeInventory& request) {
   wire::Inventory inventory;
   inventory.set_room_bytes(kRoomBytes);
+  if (request.only_bytes()) return inventory;
   for (const auto& [timestep, held] : blocks) {
     if (held.empty()) continue;
     wire::TimestepDigest& sum = *inventory.add_digests();

@@ -24,6 +24,7 @@ class StandInHolder {
 
   std::map<TimestepKey, std::vector<BlockId>> blocks;
   std::vector<RegionKey> regions;
+  std::shared_ptr<const wire::HolderList> all_holders;  // As if a gateway had sent it.
 
  private:
   template <class Request, class Answer>

@@ -228,6 +228,7 @@ struct Fleet::State {
     connection->read_with(reader_for(*member));
     by_connection[connection.get()] = member.get();
     connection->on_close([this, member, connection] { detach(member, connection); });
+    connection->send(known_regions(regions->digests(member->id)));
     if (!gateways.gateways().empty()) connection->send(gateways);
     spawn(endpoint.loop(), measure_round_trips(member, connection));
     tell(connect_observers, *member);
@@ -325,7 +326,8 @@ struct Fleet::State {
             return Step();
           } else if (auto* announcement = dynamic_cast<wire::Regions*>(&message)) {
             return [this, id = member.id, added = from_wire(announcement->added()),
-                    removed = from_wire(announcement->removed())] { regions->announce(id, added, removed); };
+                    removed = from_wire(announcement->removed()),
+                    known = announcement->known_buckets()] { regions->announce(id, added, removed, known); };
           } else {
             return std::nullopt;
           }

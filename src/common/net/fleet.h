@@ -71,7 +71,7 @@ class Fleet {
   // In order of id.
   std::vector<const FleetMember*> members() const;
 
-  // Who has which regions. A member's first announcement on a connection replaces all its earlier ones.
+  // Who has which regions. On each new connection, a member announces what differs from this.
   const std::shared_ptr<RegionMap>& regions() const;
 
   // The gateway's own link is overfull. A sound holder's packets may then be lost again and again, so one that is

@@ -31,9 +31,9 @@ class FleetTest : public TestNetwork {
   Endpoint& join(HolderId id) {
     const std::string name = "h" + std::to_string(id);
     Endpoint& holder = add(Identity{name, Role::holder, "g1"});
-    holder.on_accept([this](const ConnectionPtr& gateway) {
-      gateway->send(announcement_of({&region_, 1}));
-      spawn(loop_, send_heartbeats(gateway));
+    holder.on_accept([this](const ConnectionPtr& gateway) { spawn(loop_, send_heartbeats(gateway)); });
+    holder.router().on<wire::KnownRegions>(Role::gateway, [this](const Incoming<wire::KnownRegions>& known) {
+      known.from->send(answer_to(known.message, {region_}));
     });
     fleet_.set_member(id, name, "g1", holder.listen("127.0.0.1:0", Role::gateway));
     run_until([&] { return fleet_.find(id)->load.speed() == 5 && fleet_.find(id)->round_trip > 0ms; });

@@ -37,6 +37,24 @@ wire::Regions announcement_of(std::span<const RegionKey> added, std::span<const 
   return message;
 }
 
+wire::KnownRegions known_regions(const RegionDigests& digests) {
+  wire::KnownRegions known;
+  known.mutable_digests()->Add(digests.begin(), digests.end());
+  return known;
+}
+
+wire::Regions answer_to(const wire::KnownRegions& known, std::vector<RegionKey> held) {
+  require_wire(known.digests_size() == kRegionBuckets, "list of digests");
+  RegionDigests digests{};
+  for (const RegionKey& region : held) digests[bucket_of(region.of)] += digest_term(region);
+  RegionBuckets are_known;
+  for (size_t n = 0; n < kRegionBuckets; ++n) are_known[n] = digests[n] == known.digests(static_cast<int>(n));
+  std::erase_if(held, [&](const RegionKey& region) { return are_known[bucket_of(region.of)]; });
+  wire::Regions answer = announcement_of(held);
+  answer.set_known_buckets(are_known.to_ullong());
+  return answer;
+}
+
 std::vector<RegionKey> from_wire(const google::protobuf::RepeatedPtrField<wire::RegionRun>& runs) {
   size_t count = 0;
   for (const wire::RegionRun& run : runs) count += run.corners_size();

@@ -2,7 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+#include <set>
+
 #include "common/base/fault.h"
+#include "common/volume/region_map.h"
 
 namespace dlvr {
 namespace {
@@ -24,6 +28,38 @@ TEST(RegionWire, BundlesKeepTheirBitsWithinOneRun) {
   EXPECT_EQ(from_wire(message.added()), bundles);
   message.mutable_added(0)->mutable_bits()->pop_back();
   EXPECT_THROW(from_wire(message.added()), Fault);
+}
+
+TEST(RegionWire, AGatewayLearnsAllThatItHasMissedFromTheTimestepsThatChanged) {
+  std::mt19937 dice(1);
+  std::set<RegionKey> held;
+  RegionMap map;
+  const auto change = [&] {
+    const auto finest = static_cast<Level>(dice() % kLevels);
+    const RegionKey region{{1, static_cast<uint32_t>(dice() % 200)},
+                           finest,
+                           static_cast<BlockId>(dice() % 4),
+                           5,
+                           static_cast<int8_t>(finest == 0 ? 6 : 0)};
+    if (held.erase(region) == 0) held.insert(region);
+  };
+  const auto connect = [&] {
+    map.expect_everything(0);
+    const wire::Regions answer = answer_to(known_regions(map.digests(0)), {held.begin(), held.end()});
+    map.announce(0, from_wire(answer.added()), {}, answer.known_buckets());
+    return RegionBuckets(answer.known_buckets()).flip().count();
+  };
+  for (int n = 0; n < 2000; ++n) change();
+  EXPECT_EQ(connect(), kRegionBuckets);
+  for (size_t round = 0; round < 50; ++round) {
+    for (size_t n = 0; n < round % 5; ++n) change();
+    EXPECT_LE(connect(), round % 5);
+    size_t copies = 0;
+    for (const RegionSetKey& set : map.sets()) copies += map.count_copies(set);
+    EXPECT_EQ(copies, held.size());
+    for (const RegionKey& region : held) ASSERT_THAT(map.holders(region), testing::ElementsAre(0));
+  }
+  EXPECT_THROW(answer_to(wire::KnownRegions(), {}), Fault);
 }
 
 TEST(RegionWire, RefusesAnotherLevelAndAFlood) {

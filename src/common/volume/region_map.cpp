@@ -64,23 +64,32 @@ void RegionMap::expect_everything(HolderId holder) {
   if (has_heard(holder)) is_current_[holder] = false;
 }
 
-void RegionMap::announce(HolderId holder, std::span<const RegionKey> added, std::span<const RegionKey> removed) {
+void RegionMap::make_room_for(HolderId holder) {
   if (holder >= lists_.size()) {
     lists_.resize(holder + 1);
     ranks_.resize(holder + 1);
+    is_heard_.resize(holder + 1);
     is_current_.resize(holder + 1);
   }
+  if (lists_[holder]) return;
+  lists_[holder] = std::make_shared<List>();
+  ranks_[holder] = ranked_++;
+}
+
+void RegionMap::announce(HolderId holder, std::span<const RegionKey> added, std::span<const RegionKey> removed,
+                         RegionBuckets known) {
+  make_room_for(holder);
+  is_heard_[holder] = true;
   std::shared_ptr<List>& list = lists_[holder];
-  if (!list) {
-    list = std::make_shared<List>();
-    ranks_[holder] = heard_++;
-  }
   const List more = number_added(added), fewer = number_removed(removed);
   std::span<uint64_t> before = *list;
   List kept, after;
-  if (std::exchange(is_current_[holder], true)) {
+  if (std::exchange(is_current_[holder], true) || known.all()) {
     before = stretch_around(*list, more, fewer);
     std::ranges::set_difference(before, fewer, std::back_inserter(kept));
+  } else {
+    const auto is_known = [&](uint64_t entry) { return known[bucket_of(sets_[set_of(entry)].key.of)]; };
+    std::ranges::copy_if(before, std::back_inserter(kept), is_known);
   }
   after.reserve(kept.size() + more.size());
   std::ranges::set_union(kept, more, std::back_inserter(after));
@@ -92,6 +101,18 @@ void RegionMap::announce(HolderId holder, std::span<const RegionKey> added, std:
   const ptrdiff_t first = before.data() - list->data();
   if (list.use_count() > 1) list = std::make_shared<List>(*list);
   splice(*list, first, std::ssize(before), after);
+}
+
+RegionDigests RegionMap::digests(HolderId holder) const {
+  RegionDigests digests{};
+  if (holder >= lists_.size() || !lists_[holder]) return digests;
+  for (const uint64_t entry : *lists_[holder]) {
+    const Set& set = sets_[set_of(entry)];
+    RegionKey region = set.key.region(corner_of(entry));
+    if (const auto bits = set.bits.find(region.corner); bits != set.bits.end()) region.bits = bits->second;
+    digests[bucket_of(region.of)] += digest_term(region);
+  }
+  return digests;
 }
 
 RegionMap::Holders RegionMap::holders(const RegionKey& region) {

@@ -4,11 +4,12 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include <deque>
+#include <iosfwd>
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "common/volume/keys.h"
+#include "common/volume/region_digests.h"
 
 namespace dlvr {
 
@@ -48,16 +49,24 @@ class RegionMap {
     std::vector<std::shared_ptr<List>> lists_;
   };
 
-  // The holder's next announcement is of all that it has. Until then holders() leaves it out.
+  // The holder's next announcement is of all that it has, but for the buckets that it calls known. Until then holders()
+  // leaves it out.
   void expect_everything(HolderId holder);
   // Quickest if each list is sorted.
-  void announce(HolderId holder, std::span<const RegionKey> added, std::span<const RegionKey> removed);
+  void announce(HolderId holder, std::span<const RegionKey> added, std::span<const RegionKey> removed,
+                RegionBuckets known = {});
+  RegionDigests digests(HolderId holder) const;
+
+  // For a later run on the same machine. There it only spares holders their announcements: none counts as heard.
+  void save(std::ostream& to) const;
+  // Into an empty map, which stays so if the bytes are damaged.
+  void load(std::istream& from);
 
   // In the order in which they were first heard. A bundle has none if it has fewer bits than the key.
   Holders holders(const RegionKey& region);
 
   // For these, a holder keeps its regions until it has announced otherwise.
-  bool has_heard(HolderId holder) const { return holder < lists_.size() && lists_[holder]; }
+  bool has_heard(HolderId holder) const { return holder < is_heard_.size() && is_heard_[holder]; }
   std::vector<RegionSetKey> sets() const;
   size_t count_copies(const RegionSetKey& key) const;
   SetSnapshot snapshot(const RegionSetKey& key) const;
@@ -75,6 +84,7 @@ class RegionMap {
   auto by_rank() const {
     return [this](HolderId a, HolderId b) { return ranks_[a] < ranks_[b]; };
   }
+  void make_room_for(HolderId holder);
   List number_added(std::span<const RegionKey> regions);
   List number_removed(std::span<const RegionKey> regions) const;
   SetNumber number_of(const RegionSetKey& key);
@@ -82,10 +92,10 @@ class RegionMap {
   void note_added(HolderId holder, uint64_t entry);
   void note_removed(HolderId holder, uint64_t entry);
 
-  std::vector<std::shared_ptr<List>> lists_;  // By holder. One that a snapshot shares is never changed.
-  std::vector<uint8_t> is_current_;           // By holder.
-  std::vector<uint32_t> ranks_;               // By holder: how many were heard before it.
-  uint32_t heard_ = 0;
+  std::vector<std::shared_ptr<List>> lists_;    // By holder. One that a snapshot shares is never changed.
+  std::vector<uint8_t> is_heard_, is_current_;  // By holder.
+  std::vector<uint32_t> ranks_;                 // By holder: how many had a list before it.
+  uint32_t ranked_ = 0;
   uint64_t questions_ = 0;
   boost::unordered_flat_map<RegionSetKey, SetNumber> numbers_;  // Of the sets that have a copy.
   std::deque<Set> sets_;                                        // By number.

@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 #include <set>
+#include <sstream>
 
 namespace dlvr {
 namespace {
@@ -42,6 +43,45 @@ TEST(RegionMap, OffersABundleOnlyForBitsThatAllItsCopiesHave) {
   EXPECT_THAT(map.holders(bundle(0, 4)), ElementsAre(4, 5));
   map.announce(4, {}, Keys{bundle(0, 0)});
   EXPECT_THAT(map.holders(bundle(0, 4)), ElementsAre(5));
+}
+
+TEST(RegionMap, ALaterRunHasTheSavedListsButBelievesNoneUntilItsHolderIsHeard) {
+  constexpr RegionKey kBundle{{1, 1}, 0, 3, 7, 6};
+  RegionMap earlier, later;
+  earlier.announce(2, Keys{{{9, 0}, 1, 0}}, {});
+  earlier.announce(4, Keys{kFirst, kBundle}, {});
+  earlier.announce(5, Keys{kFirst}, {});
+  earlier.expect_everything(2);
+  std::stringstream file;
+  earlier.save(file);
+  later.load(file);
+  EXPECT_EQ(later.digests(4), earlier.digests(4));
+  EXPECT_EQ(later.digests(2), RegionDigests());
+  EXPECT_EQ(later.sets().size(), 2);
+  EXPECT_FALSE(later.has_heard(4));
+  EXPECT_THAT(later.holders(kFirst), IsEmpty());
+  later.announce(5, Keys{kSecond}, {});
+  later.announce(4, {}, {}, RegionBuckets().set());
+  EXPECT_THAT(later.holders(kFirst), ElementsAre(4));
+  EXPECT_THAT(later.holders(kBundle), ElementsAre(4));
+  EXPECT_THAT(later.holders({{1, 1}, 0, 3, 7, 9}), IsEmpty());
+}
+
+TEST(RegionMap, ADamagedOrShortFileLeavesItEmpty) {
+  RegionMap earlier;
+  earlier.announce(1, Keys{kFirst, kSecond}, {});
+  std::ostringstream saved;
+  earlier.save(saved);
+  for (size_t n = 0; n < saved.str().size(); ++n) {
+    std::string flipped = saved.str();
+    flipped[n] ^= 4;
+    for (const std::string& bytes : {flipped, saved.str().substr(0, n)}) {
+      std::istringstream file(bytes);
+      RegionMap later;
+      later.load(file);
+      EXPECT_THAT(later.sets(), IsEmpty()) << n;
+    }
+  }
 }
 
 TEST(RegionMap, ItsMemoryLevelsOffWhileTimestepsAreViewedInTurn) {

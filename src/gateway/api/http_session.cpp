@@ -367,8 +367,8 @@ class Exchange {
   std::optional<BlockTraffic::Transfer> transfer_;  // Of the block that is the answer.
   Tally unread_;                                    // Of any other.
   Tally owed_;
-  bool is_data_ = false;                            // As against a refusal, or the outcome of a change.
-  size_t bytes_ahead_ = 0;                          // Of the answer, which require_listener() has sent.
+  bool is_data_ = false;    // As against a refusal, or the outcome of a change.
+  size_t bytes_ahead_ = 0;  // Of the answer, which require_listener() has sent.
   bool from_gateway_page_ = false, only_reads_ = true, is_in_lines_ = false;
   bool admitted_ = false;  // A connection that is over a limit or has a bad token is not kept.
 };

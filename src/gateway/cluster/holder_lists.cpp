@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/hash.h"
+#include "common/protocol/holder_names.h"
 
 namespace dlvr {
 
@@ -14,6 +15,7 @@ void HolderLists::set(const wire::HolderList& list) {
   versions_.push_back({version, new_digest});
   if (versions_.size() > kMostRemembered) versions_.pop_front();
   changes_since_.clear();
+  names_ = digest_of_names(list);
 
   const std::map<std::string, Entry> before = std::exchange(entries_, {});
   wire::HolderList one;

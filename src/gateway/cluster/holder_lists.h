@@ -17,6 +17,7 @@ class HolderLists {
   // Its digest is ignored.
   void set(const wire::HolderList& list);
   uint64_t digest() const { return versions_.empty() ? 0 : versions_.back().digest; }
+  uint64_t names() const { return names_; }  // Its digest_of_names().
 
   // Adds what a holder lacks whose list has this digest.
   void add_to(wire::KeepDatasetNotes& request, uint64_t digest);
@@ -30,6 +31,7 @@ class HolderLists {
     uint64_t number = 0, digest = 0;
   };
 
+  uint64_t names_ = 0;
   std::map<std::string, Entry> entries_;           // By name.
   std::deque<Version> versions_;                   // The newest last.
   std::map<uint64_t, std::string> changes_since_;  // By version, or 0 for all. Each is encoded once for all holders.

@@ -73,6 +73,8 @@ class NoteSender {
   void note_refilled(HolderId holder);
   // Takes out of `deleted` the datasets whose deletions are not final, or that this holder's notes have outlived.
   Async<> spare_kept(HolderId holder, std::set<DatasetId>& deleted);
+  // The digest_of_names() of the catalog's holders.
+  uint64_t holder_names() const { return holder_lists_.names(); }
   // All that this gateway has been in, or that holders have shown it.
   const std::set<uint64_t>& generations_seen() const { return generations_seen_; }
 

@@ -260,9 +260,10 @@ Async<wire::Inventory> Roster::take_inventory(HolderId id, wire::TakeInventory r
 }
 
 Async<> Roster::ask_room(HolderId id) {
-  const wire::TakeInventory totals_only;
+  wire::TakeInventory request;
+  request.set_only_bytes(true);
   try {
-    co_await take_inventory(id, totals_only);
+    co_await take_inventory(id, request);
   } catch (const Fault&) {
     co_return;  // The next poll asks again.
   }

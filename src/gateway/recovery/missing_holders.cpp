@@ -7,6 +7,7 @@
 #include "common/net/address.h"
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/holder_names.h"
 #include "gateway/access/timely_edit.h"
 
 namespace dlvr {
@@ -16,8 +17,6 @@ constexpr size_t kHoldersAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
 using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Released or new only if every note says so.
-
-bool is_noted_as_released(const wire::HolderList::Holder& note) { return note.draining() && !note.emptying(); }
 
 bool is_forgotten(const Directory& directory, const wire::HolderList::Holder& note) {
   return !is_noted_as_released(note) && !directory.holders.contains(note.name());
@@ -33,8 +32,9 @@ bool is_address(const std::string& text) {
   }
 }
 
-Async<> read_list(Roster& roster, HolderId holder, Noted& noted) {
-  const wire::ReadHolderList request;
+Async<> read_list(Roster& roster, HolderId holder, Noted& noted, uint64_t unless_names = 0) {
+  wire::ReadHolderList request;
+  request.set_unless_names(unless_names);
   try {
     const auto reply = co_await roster.call<wire::HolderList>(holder, request, Lane::control, kCallTimeout);
     for (const wire::HolderList::Holder& other : reply.message.holders()) {
@@ -92,7 +92,9 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
 
 Async<bool> knows_forgotten_holder(Context& context, HolderId holder) {
   Noted noted;
-  co_await read_list(context.roster, holder, noted);
+  const uint64_t names = context.notes.holder_names();
+  co_await read_list(context.roster, holder, noted, names);
+  if (names != context.notes.holder_names()) co_await read_list(context.roster, holder, noted);
   const auto is_missing = [&](const auto& entry) { return is_forgotten(context.catalog.directory(), entry.second); };
   if (std::ranges::none_of(noted, is_missing)) co_return false;
   co_await context.catalog.catch_up();

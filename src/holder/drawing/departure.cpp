@@ -40,7 +40,7 @@ Async<> Departure::leave() {
 }
 
 bool Departure::owes_results() const {
-  return load_().backlog_s[static_cast<int>(Priority::normal)] > 0 ||
+  return load_().backlog_s[static_cast<int>(Priority::background)] > 0 ||
          std::ranges::any_of(gateways_, [](const ConnectionPtr& gateway) { return gateway->unsent_frame_bytes() > 0; });
 }
 

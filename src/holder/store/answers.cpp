@@ -136,9 +136,10 @@ wire::Inventory take_inventory(const Store& store, const wire::TakeInventory& re
   for (const DatasetId dataset : store.datasets_with_damage()) inventory.mutable_dataset_bytes()->insert({dataset, 0});
   for (const TreeKey& tree : store.trees().list()) {
     inventory.mutable_dataset_bytes()->insert({tree.of.dataset, 0});
-    *inventory.add_trees() = to_wire(tree);
+    if (!request.only_bytes()) *inventory.add_trees() = to_wire(tree);
   }
 
+  if (request.only_bytes()) return inventory;
   std::map<TimestepKey, wire::BlockSet*> lists;
   for (const wire::TimestepKey& of : request.list()) {
     wire::BlockSet* list = lists[from_wire(of)] = inventory.add_listed();

@@ -122,7 +122,8 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
         return receipts_.read_if([&](const BlockKey& key) { return !store.has(key); });
       },
       Lane::bulk);
-  serve<wire::ReadHolderList>(node, workers, Work::notes, [this](const auto& /*call*/) { return holders_.read(); });
+  serve<wire::ReadHolderList>(node, workers, Work::notes,
+                              [this](const auto& call) { return holders_.read(call.unless_names()); });
   serve<wire::ReadDatasetNote>(node, workers, Work::reads, [this](const auto& call) { return notes_.read(call.id()); });
   serve<wire::SetAside>(node, workers, Work::writes,
                         [this](const auto& call) { return marks_.apply(call, std::chrono::system_clock::now()); });

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "common/protocol/holder_names.h"
 #include "holder/store/dataset_notes.h"
 #include "holder/store/faulty_disk.h"
 #include "holder/store/folder_note.h"
@@ -160,6 +161,20 @@ TEST(HolderNotes, ForgetNobody) {
   ASSERT_EQ(kept.holders_size(), 2);
   EXPECT_TRUE(kept.holders(0).draining());
   EXPECT_EQ(kept.holders(1).name(), "h1");
+}
+
+TEST(HolderNotes, AreSentUnlessTheCatalogHasEveryHolderInThem) {
+  FaultyDisk disk;
+  HolderNotes notes(disk);
+  wire::HolderList list;
+  list.add_holders()->set_name("h0");
+  list.add_holders()->set_name("h1");
+  notes.keep(list);
+  list.mutable_holders()->SwapElements(0, 1);
+  EXPECT_EQ(notes.read(digest_of_names(list)).holders_size(), 0);
+  list.mutable_holders()->RemoveLast();
+  notes.keep(list);
+  EXPECT_EQ(notes.read(digest_of_names(list)).holders_size(), 2);
 }
 
 TEST(HolderNotes, ChangesCountOnlyOnTopOfTheListThatTheyAreOf) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/protocol/holder_names.h"
 #include "holder/store/note_file.h"
 
 namespace dlvr {
@@ -29,9 +30,9 @@ void HolderNotes::keep(const wire::HolderList& list, uint64_t since) {
   list_ = std::move(merged);
 }
 
-wire::HolderList HolderNotes::read() const {
+wire::HolderList HolderNotes::read(uint64_t unless_names) const {
   const std::lock_guard lock(mutex_);
-  return list_;
+  return unless_names != 0 && unless_names == digest_of_names(list_) ? wire::HolderList() : list_;
 }
 
 uint64_t HolderNotes::digest() const {

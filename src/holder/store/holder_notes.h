@@ -17,7 +17,8 @@ class HolderNotes {
   // If `since` is not 0, the list has only what has changed since the one with that digest, and is ignored without it.
   void keep(const wire::HolderList& list, uint64_t since = 0);
 
-  wire::HolderList read() const;
+  // Empty if that is its digest_of_names().
+  wire::HolderList read(uint64_t unless_names = 0) const;
   uint64_t digest() const;
 
  private:

@@ -4,6 +4,7 @@
 #include "common/base/machine.h"
 #include "common/base/priority.h"
 #include "gateway/api/server.h"
+#include "gateway/cluster/region_memory.h"
 #include "gateway/frames/frame_service.h"
 #include "tools/cli/command.h"
 
@@ -15,6 +16,7 @@ namespace {
   // Or small pieces that workers have freed pile up, and one allocation on the loop merges them all.
   mallopt(M_MXFAST, 0);
   Node node(NodeConfig::load(config_file, Role::gateway));
+  remember_regions(node);
   asio::thread_pool workers(std::clamp(usable_cores(), 2u, 16u));
   FrameService frames(node);
   DataService data(node, workers, [&frames] { return frames.link_bytes_per_s(); });

@@ -3,6 +3,7 @@
 #include "common/base/priority.h"
 #include "holder/drawing/departure.h"
 #include "holder/drawing/draw_service.h"
+#include "holder/drawing/region_announcer.h"
 #include "holder/owner/limit_enforcer.h"
 #include "holder/reducing/derive_service.h"
 #include "holder/reducing/peer_tiles.h"
@@ -33,6 +34,7 @@ void keep_freed_memory() {
                std::filesystem::path(config_file).replace_extension(".mounts")});
   if (!node.config().holder.trusts_cache) require_direct_reads(node.config().data_dir);
   DrawService drawing(node, store);
+  RegionAnnouncer announcer(node, store);
   Departure departure(node, [&] { return drawing.load(); });
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { enforcer.start_again(); });
   DeriveService deriving(
