@@ -77,7 +77,7 @@ def test_an_admin_token_of_several_words_is_refused(site: Site) -> None:
 def test_a_member_refuses_another_series_of_etcd(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
     site.hosts.write_text(site.line(0, "catalog") + site.line(1, "gateway"))
     site.keys("init", "--hosts", site.hosts)
-    (etcd := site.folder / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.5.16\n")
+    (etcd := site.folder / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.3.25\n")
     etcd.chmod(0o700)
     monkeypatch.setenv("PATH", str(site.folder), prepend=os.pathsep)
     done = dlvr("catalog", "--config", site.secrets / "machines" / site.host(0) / "catalog/node.toml", check=False)

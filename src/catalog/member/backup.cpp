@@ -40,11 +40,9 @@ class Draft {
   fs::path folder_;
 };
 
-void run_etcdctl(const CommandLine& arguments, const std::function<bool()>& is_stuck = {}) {
+std::string run_tool(const CommandLine& command, const std::function<bool()>& is_stuck = {}) {
   prepare_environment_for_etcd();
-  CommandLine command = {"etcdctl"};
-  command.insert(command.end(), arguments.begin(), arguments.end());
-  output_of(command, is_stuck);
+  return output_of(command, is_stuck);
 }
 
 // etcdctl would wait for a lost member until its command's time is up, which must suffice for the largest snapshot.
@@ -62,23 +60,29 @@ void fetch_snapshot(const NodeConfig& config, const std::string& address, const 
     return false;
   };
   const auto keys = CredentialFiles::of_catalog(config.keys_dir);
-  run_etcdctl(
-      {"--endpoints=https://" + address, "--cacert=" + keys.authority.string(), "--cert=" + keys.certificate.string(),
-       "--key=" + keys.key.string(), "--dial-timeout=10s", "--command-timeout=1h", "snapshot", "save", snapshot},
-      is_stuck);
+  run_tool({"etcdctl", "--endpoints=https://" + address, "--cacert=" + keys.authority.string(),
+            "--cert=" + keys.certificate.string(), "--key=" + keys.key.string(), "--dial-timeout=10s",
+            "--command-timeout=1h", "snapshot", "save", snapshot},
+           is_stuck);
 }
 
 // Makes etcd's folder from a snapshot, and checks the snapshot's hash as it goes.
 void unpack(const fs::path& snapshot, const CommandLine& flags) {
-  CommandLine arguments = {"snapshot", "restore", snapshot};
-  arguments.insert(arguments.end(), flags.begin(), flags.end());
-  run_etcdctl(arguments);
+  const bool has_etcdutl = EtcdVersion::find_in(run_tool({"etcdctl", "version"})) >= EtcdVersion{5, 0};
+  CommandLine command = {has_etcdutl ? "etcdutl" : "etcdctl", "snapshot", "restore", snapshot};
+  command.insert(command.end(), flags.begin(), flags.end());
+  run_tool(command);
 }
 
 void require_restorable(const fs::path& snapshot, const Draft& draft) {
   const fs::path trial = draft.folder() / "trial";
   unpack(snapshot, {"--data-dir=" + trial.string()});
   fs::remove_all(trial);
+}
+
+// A restore makes the log and the list of members anew, so any later series takes a back-up.
+void require_etcd_reads(const fs::path& snapshot) {
+  require_next_etcd(installed_etcd(), {installed_etcd(), catalog_version_in(snapshot)}, "the back-up");
 }
 
 // So that root can restore a file that is root's alone, for a member that runs as another user.
@@ -157,6 +161,7 @@ void restore_catalog_member(const NodeConfig& config, const fs::path& file) {
   }
   const Draft draft(etcd_dir(config));
   fs::copy_file(file, snapshot_in(draft.folder()));
+  require_etcd_reads(file);
   require_restorable(snapshot_in(draft.folder()), draft);
   give_to_owner_of(config.data_dir, draft.folder());
   sync_folder(draft.folder());
@@ -169,7 +174,9 @@ void unpack_snapshot(const NodeConfig& config, const std::string& token) {
   fs::remove_all(learner_dir(config));
   CommandLine flags = identity_flags(config, learner_dir(config), configured_members(config));
   flags.push_back("--initial-cluster-token=" + token);
+  require_etcd_reads(snapshot_in(folder));
   unpack(snapshot_in(folder), flags);
+  note_etcd(folder);
   sync_folder(learner_dir(config));
   agree_to_found(folder, token);
   fs::rename(learner_dir(config) / "member", folder / "member");

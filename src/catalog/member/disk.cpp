@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "catalog/member/snapshot_check.h"
 #include "catalog/member/wal.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
@@ -24,6 +25,7 @@ constexpr const char* kAnchor = "anchor";
 constexpr const char* kStamp = "stamp";
 constexpr const char* kFoundingToken = "founding";
 constexpr const char* kLastCertificate = "last-certificate.pem";
+constexpr const char* kLastEtcd = "last-etcd";
 
 // In nanoseconds. 0 if the file is absent, or its file system does not keep that time.
 struct FileTimes {
@@ -64,6 +66,11 @@ std::string certificate_of(const NodeConfig& config) {
   return read_text(CredentialFiles::of_catalog(config.keys_dir).certificate);
 }
 
+EtcdVersion last_etcd_of(const fs::path& folder) {
+  if (!fs::exists(folder / kLastEtcd)) return kFirstEtcd;
+  return EtcdVersion::find_in(read_text(folder / kLastEtcd)).value_or(kFirstEtcd);
+}
+
 }  // namespace
 
 MemberDisk inspect_disk(const fs::path& folder) {
@@ -88,9 +95,20 @@ void stamp_disk(const fs::path& folder) {
   sync_folder(folder);
 }
 
-void note_certificate(const NodeConfig& config) {
+void note_etcd(const fs::path& folder) {
+  if (last_etcd_of(folder) == installed_etcd()) return;
+  write_private_text(folder / kLastEtcd, installed_etcd().to_string());
+  sync_file(folder);
+}
+
+CatalogVersion version_of_disk(const fs::path& folder) {
+  return {last_etcd_of(folder), catalog_version_in(folder / "member/snap/db")};
+}
+
+void note_start(const NodeConfig& config) {
   const fs::path note = etcd_dir(config) / kLastCertificate;
   try {
+    note_etcd(etcd_dir(config));
     if (fs::exists(note) && !is_issued_anew(config)) return;
     write_private_text(note, certificate_of(config));
     sync_folder(etcd_dir(config));

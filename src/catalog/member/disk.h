@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 
+#include "catalog/member/etcd_version.h"
 #include "catalog/member/start_rule.h"
 #include "common/node/config.h"
 
@@ -23,9 +24,13 @@ MemberDisk inspect_disk(const std::filesystem::path& folder);
 // From now on the folder counts as intact, until someone copies it or puts other files into it.
 void stamp_disk(const std::filesystem::path& folder);
 
-// Notes the certificate that the member starts with, if it can.
-void note_certificate(const NodeConfig& config);
-// Whether it has been given another since, as when an operator moves a member to this machine.
+// Notes that the installed etcd makes this folder's files.
+void note_etcd(const std::filesystem::path& folder);
+CatalogVersion version_of_disk(const std::filesystem::path& folder);
+
+// Notes the etcd and the certificate that the member starts with, if it can.
+void note_start(const NodeConfig& config);
+// Whether it has been given another certificate since, as when an operator moves a member to this machine.
 bool is_issued_anew(const NodeConfig& config);
 
 void agree_to_found(const std::filesystem::path& folder, const std::string& token);

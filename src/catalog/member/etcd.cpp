@@ -150,6 +150,19 @@ Async<std::optional<size_t>> voters_if_open(const NodeConfig& config, std::strin
   }
 }
 
+Async<std::optional<CatalogVersion>> ask_version(const NodeConfig& config, std::string address) {
+  std::string text;
+  try {
+    text = co_await ask(config, address, "/version", nullptr);
+  } catch (const Fault&) {
+    co_return std::nullopt;
+  }
+  const nlohmann::json answer = nlohmann::json::parse(text, nullptr, false);
+  if (!answer.is_object()) co_return std::nullopt;
+  co_return CatalogVersion{EtcdVersion::find_in(answer.value("etcdserver", "")).value_or(kFirstEtcd),
+                           EtcdVersion::find_in(answer.value("etcdcluster", ""))};
+}
+
 Async<bool> has_opened(const NodeConfig& config, std::string peer_address) {
   try {
     co_await ask(config, peer_address, "/version", nullptr);

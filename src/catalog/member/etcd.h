@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/member/etcd_version.h"
 #include "common/net/async.h"
 #include "common/node/child.h"
 #include "common/node/config.h"
@@ -53,6 +54,8 @@ Async<bool> follows_log(const NodeConfig& config, std::string client_address);
 
 // How many members vote. Nothing if gateways would not call this one, as before it has marked a cold start.
 Async<std::optional<size_t>> voters_if_open(const NodeConfig& config, std::string client_address);
+
+Async<std::optional<CatalogVersion>> ask_version(const NodeConfig& config, std::string address);
 
 // Whether etcd has read its files, after which it answers on its peer port.
 Async<bool> has_opened(const NodeConfig& config, std::string peer_address);

@@ -12,6 +12,7 @@
 #include "catalog/member/etcd.h"
 #include "catalog/member/rejoin.h"
 #include "catalog/member/survey.h"
+#include "catalog/member/torn_snapshots.h"
 #include "catalog/member/wal.h"
 #include "catalog/records/recovering.h"
 #include "common/base/fault.h"
@@ -28,12 +29,8 @@ constexpr Duration kPauseAfterFailure = 300ms, kPauseForOperator = 3s;
 constexpr Duration kPortPatience = 10s;
 constexpr int kTriesOfADisk = 3;
 
-// This program reads and writes etcd's own files, whose formats change between its series.
-void require_known_etcd() {
-  const std::string output = output_of({"etcd", "--version"}), version = output.substr(0, output.find('\n'));
-  if (version.starts_with("etcd Version: 3.4.")) return;
-  throw Fault(FaultKind::unavailable, "etcd_version",
-              "a catalog member needs etcd 3.4, as in Debian 12, and the one on its PATH says \"" + version + '"');
+void require_etcd_fits_disk(const NodeConfig& config) {
+  require_next_etcd(installed_etcd(), version_of_disk(etcd_dir(config)), "this member's disk");
 }
 
 // It does not listen, which the others would take for a running etcd.
@@ -67,6 +64,7 @@ bool etcd_runs_on_disk(const NodeConfig& config, const std::optional<ServingMemb
   const CommandLine command = etcd_command(config, etcd_dir(config), configured_members(config), "", cold_keys);
   for (int attempt = 0; attempt < kTriesOfADisk; ++attempt) {
     wait_for_own_ports(config);
+    remove_torn_snapshots(etcd_dir(config));
     for (Child etcd(command); etcd.is_running();) {
       if (wait_for(quorum ? has_quorum(config, own.client_address) : has_opened(config, own.peer_address))) {
         return true;
@@ -101,8 +99,11 @@ struct Start {
 
 Start make_disk_fit_to_vote(const NodeConfig& config) {
   wait_for_own_ports(config);
-  for (MemberDisk disk = inspect_disk(etcd_dir(config));;) {
+  MemberDisk disk = inspect_disk(etcd_dir(config));
+  if (disk.kind == MemberDisk::intact) require_etcd_fits_disk(config);  // Before the others count on it.
+  while (true) {
     const auto [quorum, is_cold] = wait_for_quorum_or_turn(config, disk);
+    if (quorum) require_next_etcd(installed_etcd(), quorum->version, "the other members' catalog");
     if (disk.kind == MemberDisk::founding) return {disk.token, true};  // Even if late: it has never voted.
     if (disk.kind == MemberDisk::restored && !quorum) {
       unpack_snapshot(config, disk.token);
@@ -112,6 +113,7 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
     if (quorum && disk.cluster != 0 && disk.cluster != quorum->cluster) {
       spdlog::warn("the others have another catalog than this member's disk, as after a restore");
     } else if (disk.kind == MemberDisk::intact) {
+      require_etcd_fits_disk(config);  // It may have been a copy until now.
       if (quorum && !is_seated_here(config, *quorum)) continue;
       if (is_cold) note_cold_start(config);
       const std::filesystem::path cold_keys = has_unmarked_cold_start(config) ? make_cold_keys(config) : "";
@@ -141,9 +143,10 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
 void run_catalog_member(const NodeConfig& config, CommandLine post_start) {
   become_node(config);
   for (const std::string& name : prepare_environment_for_etcd()) spdlog::info("{} is not passed on to etcd", name);
-  require_known_etcd();
+  spdlog::info("this member has etcd {}", installed_etcd().to_string());
   const Start start = make_disk_fit_to_vote(config);
-  note_certificate(config);
+  note_start(config);
+  remove_torn_snapshots(etcd_dir(config));
   std::optional<Child> post_start_process;  // It lasts through the exec, and no longer than etcd.
   post_start.push_back(start.cold_keys);
   if (start.needs_post_start) post_start_process.emplace(post_start);

@@ -37,6 +37,7 @@ class Rejoin {
     // Left to itself, etcd would look up every member's name, and take its id from any that answers, however stale.
     begin_log(learner_dir(config_), cluster_of_answer(added), std::stoull(id));
     learn_until_promoted(id);
+    note_etcd(learner_dir(config_));
     stamp_disk(learner_dir(config_));
     std::filesystem::rename(learner_dir(config_), etcd_dir(config_));
     sync_folder(etcd_dir(config_));

@@ -26,7 +26,7 @@ struct PageHead {
 struct Meta {
   PageHead head;
   uint32_t magic, version, page_bytes, flags;
-  uint64_t root;
+  uint64_t root, sequence, free_list, pages, transaction;
 };
 // An element's `start` counts from the element itself.
 struct Branch {
@@ -65,7 +65,10 @@ class Database {
   explicit Database(const std::filesystem::path& file)
       : file_(file, std::ios::binary),
         size_(std::filesystem::file_size(file)),
-        meta_(read_at<Meta>(read(0, sizeof(Meta)))) {}
+        meta_(read_at<Meta>(read(0, sizeof(Meta)))) {
+    const auto second = read_at<Meta>(read(meta_.page_bytes, sizeof(Meta)));  // Transactions write the two in turn.
+    if (second.transaction > meta_.transaction) meta_ = second;
+  }
 
   // In the order of their keys.
   void visit_bucket(std::string_view name, const Visit& visit) {
@@ -116,7 +119,7 @@ class Database {
 
   std::ifstream file_;
   const uint64_t size_;
-  const Meta meta_;
+  Meta meta_;
   std::set<uint64_t> pages_read_;
 };
 
@@ -159,6 +162,18 @@ SnapshotContents check_snapshot(const std::filesystem::path& file) {
     if (integrity == Integrity::unchecked) unchecked.insert(record.key);
   });
   return {static_cast<int64_t>(newest), std::move(current), unchecked.size()};
+}
+
+std::optional<EtcdVersion> catalog_version_in(const std::filesystem::path& file) {
+  std::optional<EtcdVersion> version;
+  try {
+    Database(file).visit_bucket("cluster", [&](std::string_view key, std::string_view value) {
+      if (key == "clusterVersion") version = EtcdVersion::find_in(value);
+    });
+  } catch (const std::runtime_error&) {
+    return std::nullopt;  // Whether it is of any use is for etcd to say.
+  }
+  return version;
 }
 
 }  // namespace dlvr

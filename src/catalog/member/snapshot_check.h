@@ -7,6 +7,8 @@
 #include <map>
 #include <string>
 
+#include "catalog/member/etcd_version.h"
+
 namespace dlvr {
 
 struct SnapshotContents {
@@ -17,5 +19,8 @@ struct SnapshotContents {
 
 // Throws a Fault if a record or the database is damaged.
 SnapshotContents check_snapshot(const std::filesystem::path& file);
+
+// Of a snapshot, or of a stopped member's database. Nothing if it has none, or is absent or damaged.
+std::optional<EtcdVersion> catalog_version_in(const std::filesystem::path& file);
 
 }  // namespace dlvr

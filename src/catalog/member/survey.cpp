@@ -179,7 +179,9 @@ class Survey {
       if (!follows) co_return;
       serving_.insert(member.name);
     }
-    if (serving_.size() >= majority_of(*voters)) quorum_ = {member.client_address, cluster};
+    if (serving_.size() < majority_of(*voters)) co_return;
+    const std::optional<CatalogVersion> version = co_await ask_version(config_, member.client_address);
+    if (version) quorum_ = {member.client_address, cluster, *version};
   }
 
   // Each member is asked at its own pace, so that a slow one, or a slow name, holds up no other.

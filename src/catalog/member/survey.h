@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "catalog/member/etcd_version.h"
 #include "catalog/member/start_rule.h"
 #include "common/node/config.h"
 
@@ -12,6 +13,7 @@ namespace dlvr {
 struct ServingMember {
   std::string client_address;
   uint64_t cluster = 0;
+  CatalogVersion version;
 };
 
 struct StartTurn {

@@ -17,6 +17,7 @@ constexpr int64_t kEntryRecord = 2;
 constexpr int64_t kStateRecord = 3;
 constexpr int64_t kCrcRecord = 4;
 constexpr int64_t kSnapshotRecord = 5;
+constexpr int32_t kOrdinaryEntry = 0;
 constexpr uint64_t kMaxRecordBytes = 16 << 20;
 constexpr size_t kFilesRead = 2;  // The last may have just been begun.
 
@@ -57,12 +58,12 @@ std::string framed(int64_t type, const std::string& data, uint32_t& crc) {
 }
 
 // The oldest first.
-std::set<std::filesystem::path> last_files(const std::filesystem::path& etcd_dir) {
+std::set<std::filesystem::path> last_files(const std::filesystem::path& etcd_dir, size_t count = kFilesRead) {
   std::set<std::filesystem::path> files;  // Their names sort by age.
   std::error_code no_folder;
   for (const auto& file : std::filesystem::directory_iterator(etcd_dir / "member/wal", no_folder)) {
     if (file.path().extension() == ".wal") files.insert(file.path());
-    if (files.size() > kFilesRead) files.erase(files.begin());
+    if (files.size() > count) files.erase(files.begin());
   }
   return files;
 }
@@ -104,6 +105,18 @@ LogEnd log_end_in(const std::filesystem::path& etcd_dir) {
 
 uint64_t cluster_in(const std::filesystem::path& etcd_dir) { return metadata_in(etcd_dir).cluster(); }
 uint64_t member_in(const std::filesystem::path& etcd_dir) { return metadata_in(etcd_dir).member(); }
+
+bool changes_members_after(const std::filesystem::path& etcd_dir, uint64_t index) {
+  wire::WalEntry entry;
+  for (const auto& file : last_files(etcd_dir, SIZE_MAX)) {
+    std::ifstream in(file, std::ios::binary);
+    for (wire::WalRecord record; read_record(in, record);) {
+      const bool is_entry = record.type() == kEntryRecord && entry.ParseFromString(record.data());
+      if (is_entry && entry.type() != kOrdinaryEntry && entry.index() > index) return true;
+    }
+  }
+  return false;
+}
 
 void raise_term(const std::filesystem::path& etcd_dir, uint64_t term) {
   const std::set<std::filesystem::path> files = last_files(etcd_dir);

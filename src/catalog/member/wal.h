@@ -17,6 +17,9 @@ uint64_t cluster_in(const std::filesystem::path& etcd_dir);
 // The id of the member that wrote it, likewise.
 uint64_t member_in(const std::filesystem::path& etcd_dir);
 
+// Whether it has a change of the members after this entry.
+bool changes_members_after(const std::filesystem::path& etcd_dir, uint64_t index);
+
 // Makes the empty log of a member that has just been added. etcd then waits to hear from the leader.
 void begin_log(const std::filesystem::path& etcd_dir, uint64_t cluster, uint64_t member);
 
