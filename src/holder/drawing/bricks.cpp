@@ -105,7 +105,10 @@ bool BrickReader::is_decoded_as_read(const Fetch& fetch) const {
   return fetch.brick_bytes <= kTinyBrickBytes && fetch.key.bits == kEveryBit && !is_short_of_memory_;
 }
 
+// The fresh pages of a kept brick can stall a slow holder for seconds, and a few bits are quickly decoded again.
 bool BrickReader::is_worth_keeping(const Fetch& fetch) const {
+  const BrickKey& key = fetch.key;
+  if (key.bits < kEveryBit && key.level < kCoarsest && whole_bytes(fetch) >= kQuicklyTouchedBytes) return false;
   return fetch.is_large() && cache_.wants_decoded(fetch.key, std::max(whole_bytes(fetch), kLargeBrickBytes));
 }
 
@@ -237,7 +240,8 @@ void BrickReader::keep_decoded(const Job& job, const Fetch& fetch, Held& held) {
   constexpr size_t kBricksOfTasks = 2;
   const TileSet& tiles = *held.tiles;
   const int bits = fetch.key.bits;
-  const size_t largest = room_for(stored_voxels(job, fetch, fetch.key.region), bits);
+  const IndexBox block = geometry_of(job, fetch).voxels_of(IndexBox::of({}), 0, kBorder);
+  const size_t largest = std::max(room_for(stored_voxels(job, fetch, fetch.key.region), bits), room_for(block, bits));
   if (PagePool::shared().stock_up(kBricksOfTasks * largest + room_for(tiles.index().grid().voxels(), bits))) return;
   held.brick = decode_brick(geometry_of(job, fetch), fetch.key.level, tiles, held.wanted, bits);
   held.brick->fine_cells();

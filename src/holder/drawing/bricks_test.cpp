@@ -28,17 +28,17 @@ Transfer above(double foot, double opacity = 1) {
 
 class BrickReaderTest : public testing::Test {
  protected:
-  BrickReaderTest() {
+  explicit BrickReaderTest(const Geometry& stored = kGeometry) : geometry(stored) {
     std::array<std::string, kLevels> coded;
     NewItem item{.coded = true};
     for (Level level = 0; level < kLevels; ++level) {
-      const IndexBox box = stored_box(kGeometry, kFirst, level);
+      const IndexBox box = stored_box(geometry, kFirst, level);
       std::vector<float> values(box.count());
       for (int64_t n = 0; n < box.count(); ++n) values[n] = value_at(box.at(n));
       item.item.checksums[level] = encode_level(box, values, coded[level]);
       item.levels[level] = std::as_bytes(std::span(coded[level]));
     }
-    store.put({}, kGeometry, {&item, 1}, Time(), [] {});
+    store.put({}, geometry, {&item, 1}, Time(), [] {});
     block = store.blocks().at(0);
   }
 
@@ -80,7 +80,7 @@ class BrickReaderTest : public testing::Test {
 
   const std::shared_ptr<FaultyDisk> disk = std::make_shared<FaultyDisk>();
   Store store{disk, 0};
-  Geometry geometry = kGeometry;
+  Geometry geometry;
   int bits = kEveryBit;
   std::optional<Box> clip;
   BlockKey block;
@@ -150,6 +150,19 @@ TEST_F(BrickReaderTest, AHotLargeBrickIsDecodedWholeOnlyByAPrefetchAndThenServes
   EXPECT_EQ(use(above(0.5, 100)), kept);
   EXPECT_EQ(kept->voxels.at({5, 6, 7}), value_at({5, 6, 7}));
   EXPECT_EQ(fetcher.next_prefetch(), nullptr);
+}
+
+class LargerBrickTest : public BrickReaderTest {
+ protected:
+  LargerBrickTest() : BrickReaderTest({{128, 128, 128}, 128}) {}
+};
+
+TEST_F(LargerBrickTest, ItIsKeptDecodedOnlyWithEveryBit) {
+  for (const int wanted : {4, 9, kEveryBit}) {
+    bits = wanted;
+    for (int n = 0; n < 10; ++n) use(above(4.1));
+    EXPECT_EQ(fetcher.next_prefetch() != nullptr, bits == kEveryBit);
+  }
 }
 
 TEST_F(BrickReaderTest, LargeBricksThatAreDrawnOnceTakeNoFreshPages) {
