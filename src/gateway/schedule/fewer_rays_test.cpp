@@ -92,6 +92,24 @@ TEST_F(FewerRays, APictureThatShowsItsRaysToLoseMoreThanExpectedIsDrawnAgainWith
   EXPECT_GT(rays_on_a_crowded_fleet(), as_expected);
 }
 
+TEST_F(FewerRays, OneViewThatTookFarLessThanItsForecastDoesNotLowerThatOfTheNext) {
+  const auto forecast_of_frame = [&](float share_taken) {
+    const size_t first = sent.size();
+    request(static_cast<int64_t>(first));
+    run_to_end([&](SentTask task) {
+      task.task.effort *= share_taken;
+      answer(task);
+      return std::nullopt;
+    });
+    double effort = 0;
+    for (const SentTask& task : std::span(sent).subspan(first)) effort += task.task.effort;
+    return effort;
+  };
+  const double usual = forecast_of_frame(1);
+  for (const float share_taken : {1.0F, 1.0F, 1.0F, 1.0F, 0.1F}) forecast_of_frame(share_taken);
+  EXPECT_GT(forecast_of_frame(1), 0.7 * usual);
+}
+
 TEST_F(FewerRays, APngThatMayBeSmallerIsMadeToFitANarrowLink) {
   client_bytes_per_s = 300e3;
   png_bytes_per_ray = 1;

@@ -123,6 +123,8 @@ FrameWork::Terms Scheduler::terms_of(const Frame& frame, Style style) const {
   terms.others = std::ssize(others);
   terms.bias.ray_error = fleet_.rates.of(style)->ray_error;
   if (const Stream& own = streams_.at(frame.stream); is_turned(own.last_view, request.view)) terms.bias = own.last_bias;
+  // What made the last forecast too high may not hold from this side, and too low a forecast loses pieces.
+  terms.bias.effort = std::max(terms.bias.effort, 1.0);
   return terms;
 }
 
