@@ -17,7 +17,14 @@ namespace {
 
 using namespace tile_format;
 
-constexpr int kRoom = (kMaxGroups + 1) * kGroup;
+namespace hn = hwy::HWY_NAMESPACE;
+
+// A vector has a word of each of up to so many groups, so it may reach past the last.
+constexpr int kSpareGroups = 8;
+using WordTag = hn::CappedTag<uint64_t, kSpareGroups>;
+using Words = hn::Vec<WordTag>;
+
+constexpr int kGroupRoom = (kMaxGroups / kSpareGroups + 2) * kSpareGroups, kRoom = kGroupRoom * kGroup;
 constexpr uint64_t kEachByte = 0x0101'0101'0101'0101;
 
 // A wide field must save this much, since a view that needs a few of its bits has to read them all.
@@ -27,7 +34,8 @@ struct EncoderScratch {
   alignas(64) uint32_t words[kRoom];
   alignas(64) uint8_t numbers[kRoom], residuals[kRoom];
   alignas(64) uint16_t wide_numbers[kRoom], wide_residuals[kRoom];
-  uint8_t widths[kMaxGroups + 1], packed[kMostSectionBytes];
+  alignas(64) uint64_t widths[kGroupRoom], first_halves[kGroupRoom], second_halves[kGroupRoom];
+  uint8_t packed[kMostSectionBytes];
 };
 
 HWY_INLINE uint64_t eight_at(const uint8_t* from) {
@@ -52,41 +60,61 @@ void predict(const Index3& size, int width, const Number* HWY_RESTRICT in, Numbe
   std::fill_n(out + count, kGroup, 0);
 }
 
-// The bits that a group's residuals need with their signs, or 0 if all are zero.
-HWY_INLINE int width_of(const uint8_t* group) {
-  const auto changes = [](uint64_t eight) { return eight ^ (eight << 1 & 0xFE * kEachByte); };
-  uint64_t any = changes(eight_at(group)) | changes(eight_at(group + 8));
-  for (const int half : {32, 16, 8}) any |= any >> half;
-  return std::bit_width(any & 0xFF);
+// The low `width` bits of each of a word's eight bytes, from the lowest bit up.
+HWY_INLINE Words squeeze(Words bits, Words width) {
+  const Words ones = hn::Set(WordTag(), kEachByte);
+  bits = hn::And(bits, hn::Sub(ones << width, ones));
+  Words gap = hn::Sub(hn::Set(WordTag(), 8), width);
+  for (const uint64_t low_parts : {0x00FF'00FF'00FF'00FFULL, 0x0000'FFFF'0000'FFFFULL, 0x0000'0000'FFFF'FFFFULL}) {
+    const Words mask = hn::Set(WordTag(), low_parts);
+    bits = hn::Or(hn::And(mask, bits), hn::AndNot(mask, bits) >> gap);
+    gap = hn::Add(gap, gap);
+  }
+  return bits;
 }
 
-// The low `width` bits of each of a group's bytes, from the lowest bit up. It writes up to eight bytes past its end.
-HWY_INLINE uint8_t* pack(const uint8_t* group, int width, uint8_t* to) {
-  for (const uint8_t* half : {group, group + 8}) {
-    uint64_t bits = eight_at(half) & ((1U << width) - 1) * kEachByte;
-    bits = (bits & 0x00FF'00FF'00FF'00FF) | (bits & 0xFF00'FF00'FF00'FF00) >> (8 - width);
-    bits = (bits & 0x0000'FFFF'0000'FFFF) | (bits & 0xFFFF'0000'FFFF'0000) >> (16 - 2 * width);
-    bits = (bits & 0x0000'0000'FFFF'FFFF) | (bits & 0xFFFF'FFFF'0000'0000) >> (32 - 4 * width);
-    std::memcpy(to, &bits, sizeof bits);
-    to += width;
+// Packs each group to its width. It writes up to eight bytes past its end.
+uint8_t* pack(const uint8_t* numbers, int groups, EncoderScratch& work, uint8_t* to) {
+  std::fill_n(work.widths + groups, kSpareGroups, 0);
+  for (ptrdiff_t group = 0; group < groups; group += hn::Lanes(WordTag())) {
+    Words first, second;
+    hn::LoadInterleaved2(WordTag(), reinterpret_cast<const uint64_t*>(numbers + group * kGroup), first, second);
+    const Words widths = hn::Load(WordTag(), work.widths + group);
+    hn::Store(squeeze(first, widths), WordTag(), work.first_halves + group);
+    hn::Store(squeeze(second, widths), WordTag(), work.second_halves + group);
+  }
+  for (int group = 0; group < groups; ++group) {
+    const uint64_t width = work.widths[group];
+    std::memcpy(to, &work.first_halves[group], sizeof(uint64_t));
+    std::memcpy(to + width, &work.second_halves[group], sizeof(uint64_t));
+    to += 2 * width;
   }
   return to;
 }
 
-// Fills in the groups' widths, and gives the bytes that the residuals will take with them.
+// Fills in the bits that each group's residuals need with their signs, or 0 if all are zero. Gives the bytes that they
+// will take with those widths.
 int measure_residuals(int groups, EncoderScratch& work) {
-  int bytes = (groups + 1) / 2;
-  for (int group = 0; group < groups; ++group)
-    bytes += kGroup / 8 * (work.widths[group] = width_of(work.residuals + ptrdiff_t{group} * kGroup));
+  const auto changes = [](uint64_t eight) { return eight ^ (eight << 1 & 0xFE * kEachByte); };
+  uint64_t total = 0;
+  for (ptrdiff_t group = 0; group < groups; ++group) {
+    uint64_t any =
+        changes(eight_at(work.residuals + group * kGroup)) | changes(eight_at(work.residuals + group * kGroup + 8));
+    any |= any >> 32;
+    any |= any >> 16;
+    any = (any | any >> 8) & 0xFF;
+    // std::bit_width(), from a double's exponent, since vectors have no other way before AVX-512.
+    constexpr double kNoFraction = 0x1p52;
+    const double odd = std::bit_cast<double>(std::bit_cast<uint64_t>(kNoFraction) | any << 1 | 1) - kNoFraction;
+    total += work.widths[group] = (std::bit_cast<uint64_t>(odd) >> 52) - 1023;
+  }
   work.widths[groups] = 0;
-  return bytes;
+  return (groups + 1) / 2 + kGroup / 8 * static_cast<int>(total);
 }
 
-uint8_t* put_residuals(int groups, const EncoderScratch& work, uint8_t* to) {
+uint8_t* put_residuals(int groups, EncoderScratch& work, uint8_t* to) {
   for (int group = 0; group < groups; group += 2) *to++ = work.widths[group] | work.widths[group + 1] << 4;
-  for (int group = 0; group < groups; ++group)
-    to = pack(work.residuals + ptrdiff_t{group} * kGroup, work.widths[group], to);
-  return to;
+  return pack(work.residuals, groups, work, to);
 }
 
 uint8_t* put_head(const FieldHead& head, uint8_t* to) {
@@ -109,8 +137,8 @@ uint8_t* put_field(const Index3& size, int bits, FieldOf field_of, EncoderScratc
   to = put_head({width, shift, is_raw, first}, to);
   if (!is_raw) return put_residuals(groups, work, to);
   std::fill_n(work.numbers + count, kGroup, 0);
-  for (int group = 0; group < groups; ++group) to = pack(work.numbers + ptrdiff_t{group} * kGroup, width, to);
-  return to;
+  std::fill_n(work.widths, groups, width);
+  return pack(work.numbers, groups, work, to);
 }
 
 uint8_t* put_wide_field(const Index3& size, EncoderScratch& work, uint8_t* to) {

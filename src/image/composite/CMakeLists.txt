@@ -10,6 +10,3 @@ set_source_files_properties(codec.cpp PROPERTIES COMPILE_OPTIONS -fno-math-errno
 if(DLVR_FUZZ)
   set_property(SOURCE codec.cpp APPEND PROPERTY COMPILE_OPTIONS -O0)
 endif()
-if(CMAKE_CXX_FLAGS MATCHES "sanitize=thread")
-  target_compile_definitions(dlvr_composite PRIVATE DLVR_THREAD_SANITIZER)
-endif()

@@ -6,8 +6,8 @@
 #include <cstring>
 #include <vector>
 
+#include "common/base/clones.h"
 #include "image/composite/bit_stream.h"
-#include "image/composite/clones.h"
 #include "image/composite/huffman.h"
 
 namespace dlvr {

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <cstring>
 
-#include "image/composite/clones.h"
+#include "common/base/clones.h"
 
 namespace dlvr {
 namespace {

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <vector>
 
+#include "image/score/extent.h"
+
 namespace dlvr {
 namespace {
 
@@ -11,6 +13,7 @@ namespace {
 // more common is a feature. A sample without its ends finds the candidates.
 constexpr size_t kVoxelsPerTrimmed = 1024, kLeastTrimmed = 4, kSamples = 1024, kSamplesPerTrimmed = 64;
 constexpr double kFenceWidths = 4;
+constexpr size_t kRunVoxels = 64;  // Most runs have none of those outermost voxels.
 
 constexpr double kReachStepsPerOctave = 6, kReachCodeOfOne = 140, kLastReachCode = 255;
 constexpr double kShareStepsPerOctave = 3, kShareCodeOfOne = 75, kLastShareCode = 63;
@@ -30,31 +33,40 @@ double reach_of(uint8_t code, int centre) {
   return code ? std::exp2((code - kReachCodeOfOne) / steps_per_octave(centre)) : 0;
 }
 
-double ranked(std::vector<float>& values, size_t rank) {
+float ranked(std::vector<float>& values, size_t rank) {
   std::ranges::nth_element(values, values.begin() + static_cast<ptrdiff_t>(rank));
   return values[rank];
+}
+
+// The least finite float that is not below it.
+float float_from(double value) {
+  const auto near = static_cast<float>(std::clamp<double>(value, -FLT_MAX, FLT_MAX));
+  return near < value ? std::nextafter(near, FLT_MAX) : near;
 }
 
 std::pair<double, double> fences_around(double low, double high) {
   return {low - kFenceWidths * (high - low), high + kFenceWidths * (high - low)};
 }
 
-std::pair<double, double> fences_of(const Voxels& voxels, const Summary& summary) {
+std::pair<double, double> fences_of(const Voxels& voxels, size_t finite, const Summary& summary) {
   std::vector<float> sample, lows, highs;
   for (size_t n = 0; n < voxels.values.size(); n += voxels.values.size() / kSamples | 1) {
     if (std::isfinite(voxels.values[n])) sample.push_back(voxels.values[n]);
   }
   if (sample.empty()) return {-INFINITY, INFINITY};
   const size_t ends = sample.size() / kSamplesPerTrimmed;
-  const double low = ranked(sample, ends), high = ranked(sample, sample.size() - 1 - ends);
+  const float low = ranked(sample, ends), high = ranked(sample, sample.size() - 1 - ends);
   const auto narrow = fences_around(low, high);
   if (narrow.first <= summary.min && summary.max <= narrow.second) return narrow;
-  size_t finite = 0;
-  for (const float value : voxels.values) {
-    if (!std::isfinite(value)) continue;
-    ++finite;
-    if (value < low) lows.push_back(value);
-    if (value > high) highs.push_back(value);
+  for (size_t start = 0; start < voxels.values.size(); start += kRunVoxels) {
+    const auto run = std::span(voxels.values).subspan(start, std::min(kRunVoxels, voxels.values.size() - start));
+    int beyond = 0;
+    for (const float value : run) beyond += (value < low) | (value > high);
+    if (beyond == 0) continue;
+    for (const float value : run) {
+      if (value < low && value != -INFINITY) lows.push_back(value);
+      if (value > high && value != INFINITY) highs.push_back(value);
+    }
   }
   const size_t trimmed = std::max(finite / kVoxelsPerTrimmed, kLeastTrimmed);
   return fences_around(lows.size() > trimmed ? ranked(lows, trimmed) : low,
@@ -63,20 +75,12 @@ std::pair<double, double> fences_of(const Voxels& voxels, const Summary& summary
 
 }  // namespace
 
-Outliers find_outliers(const Voxels& voxels, const Summary& summary) {
-  const auto [low_fence, high_fence] = fences_of(voxels, summary);
+Outliers find_outliers(const Voxels& voxels, size_t finite, const Summary& summary) {
+  const auto [low_fence, high_fence] = fences_of(voxels, finite, summary);
   if (low_fence <= summary.min && summary.max <= high_fence) return {};
-  double low = INFINITY, high = -INFINITY, finite = 0, outside = 0;
-  for (const double value : voxels.values) {
-    if (!std::isfinite(value)) continue;
-    ++finite;
-    if (value < low_fence || value > high_fence) {
-      ++outside;
-    } else {
-      low = std::min(low, value);
-      high = std::max(high, value);
-    }
-  }
+  const Extent rest = extent_of(voxels, voxels.box, Extent(float_from(low_fence), -float_from(-high_fence)));
+  const double low = rest.low(), high = rest.high();
+  const double outside_share = static_cast<double>(finite - rest.count()) / static_cast<double>(finite);
   const auto codes_from = [&](int centre) {
     return std::array{reach_code(knees_at(centre) - low / summary.knee, centre),
                       reach_code(high / summary.knee - knees_at(centre), centre)};
@@ -84,7 +88,7 @@ Outliers find_outliers(const Voxels& voxels, const Summary& summary) {
   int centre = (low > 0) - (high < 0);
   if (std::ranges::max(codes_from(centre)) > kLastReachCode) centre = kFarCentre;
   const auto [below, above] = codes_from(centre);
-  const double share = std::max(std::round(std::log2(outside / finite) * kShareStepsPerOctave) + kShareCodeOfOne, 1.0);
+  const double share = std::max(std::round(std::log2(outside_share) * kShareStepsPerOctave) + kShareCodeOfOne, 1.0);
   if (std::max(below, above) > kLastReachCode || share > kLastShareCode) return {};
   return {static_cast<uint8_t>(below), static_cast<uint8_t>(above), static_cast<uint8_t>(4 * share + centre + 1)};
 }

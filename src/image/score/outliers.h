@@ -11,7 +11,8 @@ struct UsualRange {
 };
 
 // The summary must have its range and knee.
-Outliers find_outliers(const Voxels& voxels, const Summary& summary);
+// `finite` is the number of those voxels that have data.
+Outliers find_outliers(const Voxels& voxels, size_t finite, const Summary& summary);
 
 // The summary must have data.
 UsualRange usual_range_of(const Summary& summary);

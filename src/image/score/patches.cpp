@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "image/score/extent.h"
+
 namespace dlvr {
 namespace {
 
@@ -18,35 +20,40 @@ struct BandRange {
   }
 };
 
-// A patch past the volume's faces repeats the last voxels before them.
-BandRange range_of_patch(const Voxels& voxels, const IndexBox& own, int edge, const Index3& patch,
-                         const Summary& summary) {
-  IndexBox box;
-  for (int axis = 0; axis < 3; ++axis) {
-    box.low[axis] = std::min(own.low[axis] + edge * patch[axis], own.high[axis] - 1);
-    box.high[axis] = std::min(box.low[axis] + edge, own.high[axis]);
-  }
-  float low = summary.max, high = summary.min;
-  for (int z = box.low[2]; z < box.high[2]; ++z) {
-    for (int y = box.low[1]; y < box.high[1]; ++y) {
-      const float* row = &voxels.values[voxels.box.offset({box.low[0], y, z})];
-      for (int x = 0; x < box.size(0); ++x) {
-        if (!std::isfinite(row[x])) continue;
-        low = std::min(low, row[x]);
-        high = std::max(high, row[x]);
+// A patch past the volume's faces repeats the last voxels before them. Row by row through the block, since a patch's
+// own rows are too short for the processor to read ahead.
+std::array<BandRange, kPatches> ranges_of_patches(const Voxels& voxels, const IndexBox& own, int edge,
+                                                  const Summary& summary) {
+  const auto side = [&](int axis, int patch) {
+    const int low = std::min(own.low[axis] + edge * patch, own.high[axis] - 1);
+    return std::pair(low, std::min(low + edge, own.high[axis]));
+  };
+  std::array<BandRange, kPatches> ranges;
+  for (int first = 0; first < kPatches; first += kPatchesPerEdge) {
+    const auto [low_y, high_y] = side(1, kPatchGrid.at(first)[1]);
+    const auto [low_z, high_z] = side(2, kPatchGrid.at(first)[2]);
+    std::vector<Extent> extents(kPatchesPerEdge);
+    for (int z = low_z; z < high_z; ++z) {
+      for (int y = low_y; y < high_y; ++y) {
+        for (int n = 0; n < kPatchesPerEdge; ++n) {
+          const auto [low_x, high_x] = side(0, n);
+          extents[n].add(std::span(voxels.values).subspan(voxels.box.offset({low_x, y, z}), high_x - low_x));
+        }
       }
     }
+    for (int n = 0; n < kPatchesPerEdge; ++n) {
+      ranges[first + n] = {band_position(summary, std::min(summary.max, extents[n].low())),
+                           band_position(summary, std::max(summary.min, extents[n].high()))};
+    }
   }
-  return {band_position(summary, low), band_position(summary, high)};
+  return ranges;
 }
 
 }  // namespace
 
 // The kinds are found by k-means.
 PatchMap map_patches(const Voxels& voxels, const IndexBox& own, int block_edge, const Summary& summary) {
-  std::array<BandRange, kPatches> ranges;
-  for (int n = 0; n < kPatches; ++n)
-    ranges[n] = range_of_patch(voxels, own, block_edge / kPatchesPerEdge, kPatchGrid.at(n), summary);
+  const auto ranges = ranges_of_patches(voxels, own, block_edge / kPatchesPerEdge, summary);
   const auto [lowest, highest] =
       std::ranges::minmax(ranges, {}, [](const BandRange& range) { return range.low + range.high; });
   std::array<BandRange, kPatchKinds> centres;

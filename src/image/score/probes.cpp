@@ -13,6 +13,9 @@ namespace {
 
 constexpr int kProbesPerVoxelOfEdge = 8;
 
+constexpr size_t kCachedVoxels = 1 << 19;
+constexpr float kStepsAhead = 12;
+
 // In level-0 voxels.
 struct Probe {
   Vec3 start, direction;
@@ -59,7 +62,7 @@ class Sampler {
 
   // Not finite where there is no data.
   float at(float distance) const {
-    const Float4 place = smaller(larger(start_ + distance * direction_, Float4{}), last_);
+    const Float4 place = place_at(distance);
     const Int4 cell = whole_parts(place);
     const Float4 part = place - __builtin_convertvector(cell, Float4);
     const auto [x, y, z] = stride_;
@@ -70,7 +73,18 @@ class Sampler {
     return near + part[2] * (far - near);
   }
 
+  // A large block is in no cache, and each step would wait for four rows of it. Unless this is inlined, g++ takes it
+  // for idle, and drops it.
+  [[gnu::always_inline]] void prefetch(float distance) const {
+    const Int4 cell = whole_parts(place_at(distance));
+    const auto [x, y, z] = stride_;
+    const float* v = values_ + cell[0] * x + cell[1] * y + cell[2] * z;
+    for (const int row : {0, y, z, y + z}) __builtin_prefetch(v + row);
+  }
+
  private:
+  Float4 place_at(float distance) const { return smaller(larger(start_ + distance * direction_, Float4{}), last_); }
+
   const float* values_;
   Float4 start_{}, direction_{}, last_{};
   std::array<int, 3> stride_{};
@@ -93,9 +107,11 @@ struct Thresholds {
 ByBand lengths_above(const Voxels& voxels, const Probe& probe, const Thresholds& thresholds, int block_edge) {
   const Sampler sampler(voxels, probe);
   const float step = 1 << voxels.level, length = probe.length, per_edge = 1.0f / block_edge;
+  const bool is_large = voxels.values.size() > kCachedVoxels;
   std::array<Float4, kBands / 4> sums{};
   float from = 0, before = sampler.at(0) * thresholds.scale;
   for (float cut = probe.phase * step; from < length; cut += step) {
+    if (is_large) sampler.prefetch(cut + kStepsAhead * step);
     const float to = std::min(cut, length), after = sampler.at(to) * thresholds.scale;
     if (std::isfinite(after - before)) {
       const float high = std::max(before, after), per_value = 1 / (std::abs(after - before) + 1e-20f);

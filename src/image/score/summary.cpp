@@ -5,6 +5,7 @@
 #include <cfloat>
 
 #include "image/score/cells.h"
+#include "image/score/extent.h"
 #include "image/score/outliers.h"
 #include "image/score/patches.h"
 #include "image/score/probes.h"
@@ -28,38 +29,13 @@ double unwarp(double warped, double knee) {
 
 float least_knee(const Summary& summary) { return std::max(-summary.min, summary.max) * kLeastKneeShare; }
 
-void find_range(const Voxels& voxels, Summary& summary) {
-  constexpr size_t kLanes = 16;  // Separate running extremes, which the compiler keeps in vectors.
-  std::array<float, kLanes> low, high, positive;
-  low.fill(INFINITY);
-  positive.fill(INFINITY);
-  high.fill(-INFINITY);
-  const auto take = [&](size_t lane, float value) {
-    const float finite_or_nan = value + (value - value);  // NOLINT(misc-redundant-expression)
-    low[lane] = finite_or_nan < low[lane] ? finite_or_nan : low[lane];
-    high[lane] = finite_or_nan > high[lane] ? finite_or_nan : high[lane];
-    const float above_zero = value > 0 ? value : INFINITY;
-    positive[lane] = above_zero < positive[lane] ? above_zero : positive[lane];
-  };
-  size_t n = 0;
-  for (; n + kLanes <= voxels.values.size(); n += kLanes) {
-    for (size_t lane = 0; lane < kLanes; ++lane) take(lane, voxels.values[n + lane]);
-  }
-  for (; n < voxels.values.size(); ++n) take(0, voxels.values[n]);
-  summary.min = std::min(std::ranges::min(low), FLT_MAX);
-  summary.max = std::max(std::ranges::max(high), -FLT_MAX);
-  if (summary.max > 0) summary.least_positive = std::ranges::min(positive);
-}
-
-uint32_t count_no_data(const Voxels& voxels, const IndexBox& own) {
-  uint32_t count = 0;
-  for (int z = own.low[2]; z < own.high[2]; ++z) {
-    for (int y = own.low[1]; y < own.high[1]; ++y) {
-      const float* row = &voxels.values[voxels.box.offset({own.low[0], y, z})];
-      for (int x = 0; x < own.size(0); ++x) count += !std::isfinite(row[x]);
-    }
-  }
-  return count;
+// Also counts the block's own voxels without data.
+void note_range(const Voxels& voxels, const Extent& finite, const IndexBox& own, Summary& summary) {
+  summary.min = std::min(finite.low(), FLT_MAX);
+  summary.max = std::max(finite.high(), -FLT_MAX);
+  if (summary.max > 0)
+    summary.least_positive = summary.min > 0 ? summary.min : extent_of(voxels, voxels.box, Extent(FLT_TRUE_MIN)).low();
+  if (finite.count() < voxels.box.count()) summary.no_data = own.count() - extent_of(voxels, own).count();
 }
 
 // Values of one sign are mostly drawn on a log scale, and values of both signs on a linear one.
@@ -132,11 +108,11 @@ float band_position(const Summary& summary, double value) {
 Summary summarize(const BlockTree& tree, BlockId block, const BlockLevels& levels) {
   const IndexBox own = tree.voxels_of(tree.leaf(block));
   Summary summary;
-  find_range(levels[0], summary);
-  summary.no_data = count_no_data(levels[0], own);
+  const Extent finite = extent_of(levels[0], levels[0].box);
+  note_range(levels[0], finite, own, summary);
   if (!summary.has_data()) return summary;
   summary.knee = choose_knee(levels[0], summary);
-  summary.outliers = find_outliers(levels[0], summary);
+  summary.outliers = find_outliers(levels[0], finite.count(), summary);
   cast_probes(levels, own, tree.geometry().block, summary);
   const auto edges = band_edges(summary);
   summary.straddling = {straddling_cells(levels[0], edges), straddling_cells(levels[3], edges)};

@@ -46,7 +46,7 @@ std::vector<BlockId> blocks_of_share(const BlockTree& tree, int cube_edge, JobSh
   return blocks;
 }
 
-std::vector<Clump> clump(const BlockTree& tree, std::span<const BlockId> blocks) {
+std::vector<Clump> clump(const BlockTree& tree, std::span<const BlockId> blocks, int length) {
   const int edge = std::max(1, kClumpSide / tree.geometry().block);
   std::map<std::pair<BlockId, int>, Clump> by_corner_and_tier;
   for (const BlockId block : blocks) {
@@ -55,7 +55,18 @@ std::vector<Clump> clump(const BlockTree& tree, std::span<const BlockId> blocks)
   }
   std::vector<Clump> clumps;
   clumps.reserve(by_corner_and_tier.size());
-  for (auto& [key, members] : by_corner_and_tier) clumps.push_back(std::move(members));
+  int joined = 0;
+  BlockId next_in_row = 0;
+  for (auto& [key, members] : by_corner_and_tier) {
+    const bool follows = tree.is_uniform() && key.first == next_in_row && tree.leaf(key.first).at[0] >= edge;
+    if (!follows || joined == length) {
+      clumps.emplace_back();
+      joined = 0;
+    }
+    clumps.back().insert(clumps.back().end(), members.begin(), members.end());
+    ++joined;
+    next_in_row = key.first + edge;
+  }
   return clumps;
 }
 

@@ -17,8 +17,9 @@ std::vector<BlockId> blocks_of_share(const BlockTree& tree, int cube_edge, JobSh
 // Neighbouring blocks of one tier that are read from the source as one box, since their margins overlap.
 using Clump = std::vector<BlockId>;
 
-// In the order of their first blocks.
-std::vector<Clump> clump(const BlockTree& tree, std::span<const BlockId> blocks);
+// In the order of their first blocks. Up to `length` of them in a row along x are joined, whose rows a file has in one
+// piece.
+std::vector<Clump> clump(const BlockTree& tree, std::span<const BlockId> blocks, int length = 1);
 
 // The voxels that the levels of these blocks are made from, in their tier.
 IndexBox upload_box(const BlockTree& tree, std::span<const BlockId> blocks);

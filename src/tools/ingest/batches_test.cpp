@@ -30,6 +30,15 @@ TEST(Shares, CoverEveryBlockOnceInWholeCubes) {
   }
 }
 
+TEST(Clumps, JoinOnlyAlongARowAndGiveTheSameFingerprints) {
+  const Geometry geometry{.shape = {300, 70, 64}, .block = 64};
+  const std::vector<BlockId> blocks{0, 1, 2, 3, 4, 5, 6, 8, 9};
+  const std::vector<Clump> rows = clump(geometry, blocks, 4);
+  EXPECT_EQ(rows, (std::vector<Clump>{{0, 1, 2, 3}, {4}, {5, 6}, {8, 9}}));
+  const Nova nova(geometry.shape);
+  EXPECT_EQ(fingerprints_of(nova, geometry, rows[0])[2], fingerprints_of(nova, geometry, {2})[0]);
+}
+
 TEST(Batches, CarryEveryBlockOnceToItsOwnReplicasWithTheBytesOfASingleUpload) {
   const auto replicas_of = [](BlockId block) {
     return std::array<HolderId, kCopies>{0, 1, block % 5 == 0 ? HolderId{2} : HolderId{3}};

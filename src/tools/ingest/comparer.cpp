@@ -17,10 +17,21 @@ constexpr size_t kClumpsForEachThread = 8;
 // A sample of other shares has as many blocks as the writer's own, and at least this many voxels.
 constexpr size_t kLeastSampledVoxels = size_t{1} << 28;
 
-// Comparing one block holds its voxels as read, as decoded, as levels and as bytes.
-unsigned threads_to_compare(const Geometry& geometry, const WriterLimits& limits) {
+// Most of comparing is reading, and that takes a call for each row. So rows are long, as far as the memory allows.
+constexpr uint64_t kMostClumpsInARow = 4;
+
+struct Reading {
+  unsigned threads;
+  int length;  // As clump() takes it.
+};
+
+Reading reading_for(const Geometry& geometry, const WriterLimits& limits) {
   const uint64_t side = geometry.block + 2 * kUploadMargin;
-  return std::clamp<uint64_t>(limits.memory_bytes / (4 * sizeof(float) * side * side * side), 1, limits.threads);
+  const uint64_t copies = limits.memory_bytes / (sizeof(float) * side * side * side);
+  // A thread holds its row as read, perhaps as turned too, and one block's levels.
+  const uint64_t length = std::clamp<uint64_t>(copies / 3, 1, kMostClumpsInARow);
+  return {static_cast<unsigned>(std::clamp<uint64_t>(copies / (2 * length + 1), 1, limits.threads)),
+          static_cast<int>(length)};
 }
 
 }  // namespace
@@ -71,9 +82,10 @@ void Comparer::compare(uint32_t timestep, const VolumeSource& source, const wire
     blocks.push_back(placement.block());
   }
   size_t own_alike = std::ranges::count_if(own_, [&](BlockId block) { return known[block]; });
-  const std::vector<Clump> clumps = clump(tree_, blocks);
+  const Reading reading = reading_for(tree_.geometry(), limits_);
+  const std::vector<Clump> clumps = clump(tree_, blocks, reading.length);
   std::mutex reporting;
-  for_each_in_parallel(clumps.size(), threads_to_compare(tree_.geometry(), limits_), [&](size_t index) {
+  for_each_in_parallel(clumps.size(), reading.threads, [&](size_t index) {
     const Clump& members = clumps[index];
     const std::vector<Fingerprint> found = fingerprints_of(source, tree_, members);
     const std::scoped_lock lock(reporting);
@@ -89,9 +101,9 @@ void Comparer::compare(uint32_t timestep, const VolumeSource& source, const wire
 void Comparer::require_unchanged(uint32_t timestep, const VolumeSource& source,
                                  const std::map<BlockId, Fingerprint>& as_read,
                                  const std::function<void()>& meanwhile) const {
-  const std::vector<Clump> clumps = clump(tree_, own_);
-  const unsigned threads = threads_to_compare(tree_.geometry(), limits_);
-  const size_t at_once = kClumpsForEachThread * threads;
+  const auto [threads, length] = reading_for(tree_.geometry(), limits_);
+  const std::vector<Clump> clumps = clump(tree_, own_, length);
+  const size_t at_once = kClumpsForEachThread * threads / length;
   for (size_t done = 0; done < clumps.size(); done += at_once) {
     for_each_in_parallel(std::min(at_once, clumps.size() - done), threads, [&](size_t index) {
       const Clump& members = clumps[done + index];

@@ -110,26 +110,33 @@ void StoredArray::take_axes_as(std::string_view order) {
   }
 }
 
-std::vector<std::byte> StoredArray::stored_bytes_of(const IndexBox& part) const {
+void StoredArray::read_planes(const IndexBox& part, const TakePlane& take) const {
   const IndexBox whole = in_file_order({{}, layout_.shape});
-  const int64_t width = encoding().type.bytes;
-  const int64_t run = int64_t{part.size(0)} * (part.size(0) == whole.size(0) ? part.size(1) : 1);
-  std::vector<std::byte> stored(part.count() * width);
-  for (int64_t done = 0; done < part.count(); done += run) {
-    read_at(header_bytes_ + whole.offset(part.at(done)) * width, std::span(stored).subspan(done * width, run * width));
+  const int64_t width = encoding().type.bytes, area = int64_t{part.size(0)} * part.size(1);
+  const int64_t run = part.size(0) == whole.size(0) ? area : part.size(0);
+  std::vector<std::byte> stored(area * width);
+  for (int64_t start = 0; start < part.count(); start += area) {
+    for (int64_t done = 0; done < area; done += run) {
+      read_at(header_bytes_ + whole.offset(part.at(start + done)) * width,
+              std::span(stored).subspan(done * width, run * width));
+    }
+    take(start, area, stored);
   }
   require_unchanged(path_, stamp_);
-  return stored;
 }
 
 void StoredArray::read(const IndexBox& box, std::span<float> values) const {
   DLVR_CHECK(IndexBox({}, shape()).contains(box) && std::ssize(values) == box.count());
-  const std::vector<std::byte> stored = stored_bytes_of(in_file_order(box));
+  const auto decode_into = [&](std::span<float> all) {
+    read_planes(in_file_order(box), [&](int64_t start, int64_t count, std::span<const std::byte> stored) {
+      decode(encoding(), stored, all.subspan(start, count));
+    });
+  };
   if (std::ranges::is_sorted(in_file_)) {
-    decode(encoding(), stored, values);
+    decode_into(values);
   } else {
     std::vector<float> turned(values.size());
-    decode(encoding(), stored, turned);
+    decode_into(turned);
     const IndexBox from = in_file_order(box);
     const std::array<int64_t, 3> strides{1, from.size(0), int64_t{from.size(0)} * from.size(1)};
     transpose(box, {strides[in_file_[0]], strides[in_file_[1]], strides[in_file_[2]]}, turned, values);
@@ -140,7 +147,10 @@ void StoredArray::read(const IndexBox& box, std::span<float> values) const {
 }
 
 FiniteRange StoredArray::measure(const IndexBox& box) const {
-  return dlvr::measure(encoding(), stored_bytes_of(in_file_order(box)));
+  FiniteRange found;
+  read_planes(in_file_order(box),
+              [&](int64_t, int64_t, std::span<const std::byte> stored) { found += dlvr::measure(encoding(), stored); });
+  return found;
 }
 
 bool StoredArray::has_hole() const {

@@ -2,6 +2,7 @@
 
 #include <cstdio>
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "common/base/fault.h"
@@ -51,7 +52,9 @@ class StoredArray final : public VolumeSource {
  private:
   void read_at(uint64_t position, std::span<std::byte> bytes) const;
   IndexBox in_file_order(IndexBox box) const;
-  std::vector<std::byte> stored_bytes_of(const IndexBox& part) const;  // In the file's order.
+  // In the file's order. `start` and `count` are in values.
+  using TakePlane = std::function<void(int64_t start, int64_t count, std::span<const std::byte> stored)>;
+  void read_planes(const IndexBox& part, const TakePlane& take) const;
 
   std::filesystem::path path_;
   FileStamp stamp_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/base/clones.h"
+
 namespace dlvr {
 namespace {
 
@@ -25,6 +27,16 @@ class TalliedSource final : public VolumeSource {
   std::unique_ptr<VolumeSource> source_;
   std::shared_ptr<VoxelTally> tally_;
 };
+
+// The zeros, and the values that are finite.
+DLVR_ALSO_FOR("avx2") std::pair<int, int> count_in(std::span<const float> row) {
+  int zeros = 0, with_data = 0;
+  for (const float value : row) {
+    zeros += value == 0 ? 1 : 0;
+    with_data += std::isfinite(value) ? 1 : 0;
+  }
+  return {zeros, with_data};
+}
 
 }  // namespace
 
@@ -48,9 +60,9 @@ void VoxelTally::add(const IndexBox& box, std::span<const float> values) {
     int64_t zeros = 0, with_data = 0;
     for (int32_t z = own.low[2]; z < own.high[2]; ++z) {
       for (int32_t y = own.low[1]; y < own.high[1]; ++y) {
-        const auto row = values.subspan(box.offset({own.low[0], y, z}), own.size(0));
-        zeros += std::ranges::count(row, 0.0F);
-        with_data += std::ranges::count_if(row, [](float value) { return std::isfinite(value); });
+        const auto [row_zeros, row_with_data] = count_in(values.subspan(box.offset({own.low[0], y, z}), own.size(0)));
+        zeros += row_zeros;
+        with_data += row_with_data;
       }
     }
     const std::scoped_lock lock(counting_);
