@@ -185,7 +185,7 @@ def _add_ingest(commands: Any) -> None:
     add("--threads", type=int, help="meshes: use only so many cores")
     add("--extensive", action=argparse.BooleanOptionalAction, help="meshes: the field grows with a cell's volume")
     add("--allow-gaps", action="store_true", help="meshes: the cells are not meant to fill the domain")
-    for of_the_program in "--memory-mb", "--wait":  # `dlvr ingest` hands its whole command line over.
+    for of_the_program in "--memory-mb", "--link-mbit", "--wait":  # `dlvr ingest` hands its whole command line over.
         add(of_the_program, help=argparse.SUPPRESS)
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")
     add("--origin", type=numbers, metavar="X,Y,Z", help="the volume's low corner (default: the file's, or 0,0,0)")

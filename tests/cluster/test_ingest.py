@@ -156,12 +156,16 @@ def test_a_failed_holder_costs_only_its_own_copies(start_cluster: StartCluster, 
     values = noise(128, 192, 192)
     files = [npy(tmp_path / "a.npy", values)] * 2
     trial = cluster.run("ingest", "--dataset", "trial", "--wait", 0, "--json", files[0])
-    one_copy = json.loads(trial.stdout)["bytes_sent"] * len(files) / 3
+
+    def bytes_moved(summary: str | bytes) -> int:
+        return sum(json.loads(summary)[way] for way in ("bytes_sent", "bytes_passed_on"))
+
+    one_copy = bytes_moved(trial.stdout) * len(files) / 3
     command = [DLVR, "ingest", "--dir", cluster.dir, "--dataset", "d", "--wait", 0, "--json", *files]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as writer:
         wait_for(lambda: saved_blocks(cluster, "d"), "the first blocks")
         cluster.holders[0].kill()
-        sent = json.loads(writer.communicate()[0])["bytes_sent"]
+        sent = bytes_moved(writer.communicate()[0])
     # Each block is needed three times. The dead holder had been sent its share, at most, which follows its measured
     # speed. Cubes differ a little in size, but all together by less than one of them.
     cubes = planned_holders(cluster, "d")

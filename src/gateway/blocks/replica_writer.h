@@ -14,9 +14,15 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // Has a holder store them, and gives the room that it has left. It must own what it captures.
   using PutOn = std::function<Async<uint64_t>(HolderId)>;
 
+  // Has a holder take them from one that has stored them, and gives the same.
+  using TakeOn = std::function<Async<uint64_t>(HolderId taker, HolderId giver, std::stop_token)>;
+
   // `seed` draws the substitutes for those of `preferred` that fail, or that are live but store nothing for `patience`.
   ReplicaWriter(Context& context, PutOn put, size_t bytes, const Replicas& preferred, uint64_t seed,
                 Duration patience = std::chrono::seconds(3));
+
+  // Only one holder then gets a put, and the others take from it. Where that fails or stalls, they get puts too.
+  void pass_on(TakeOn take) { take_ = std::move(take); }
 
   // Throws too_few_holders().
   Async<Replicas> spread();
@@ -24,7 +30,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // The holder has lost its copy since.
   void reject(HolderId holder);
   // Makes spread() throw.
-  void give_up() { is_given_up_ = true; }
+  void give_up();
 
   // Gives the holders that have stored them so far, and calls `on_late` for each that yet does.
   std::vector<HolderId> abandon(std::function<void(HolderId)> on_late);
@@ -35,16 +41,22 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
     Time since;  // Of a put under way: when bulk last left for its holder, or it stored another put.
     Time began;
     size_t unsent_bytes = 0;
+    std::optional<std::stop_source> taking;  // While it takes them from the giver.
     bool is_under_way() const { return state == under_way; }
   };
 
   void note_progress(Time now);
   std::vector<Candidate> promising(Time now) const;
+  Duration patience() const;
+  void start(const Replicas& replicas, Time now);
   void start(HolderId holder, Time now);
+  Async<uint64_t> take_or_put(HolderId holder);
   static Async<> send(std::shared_ptr<ReplicaWriter> self, HolderId holder);
 
   Context& context_;
   PutOn put_;
+  TakeOn take_;
+  std::optional<HolderId> giver_;
   size_t bytes_;
   Replicas preferred_;
   uint64_t seed_;

@@ -59,12 +59,47 @@ void require_no_other_content(const BlockTable& block_table, const BlockBatch& b
   }
 }
 
-Async<uint64_t> put_on(Roster& roster, wire::PutBlocks put, Attachment voxels, std::stop_token stop, HolderId holder) {
-  require_not_stopped(stop);
-  const auto reply =
-      co_await roster.call<wire::Stored>(holder, put, Lane::bulk, transfer_time(voxels.size()), voxels, stop);
-  co_return reply.message.room_bytes();
-}
+// One batch's calls on holders. Both give the room that the holder has left.
+class BatchCalls {
+ public:
+  BatchCalls(Roster& roster, BlockBatch& batch, std::stop_token stop)
+      : roster_(roster),
+        order_(batch.order_to_take()),
+        put_(std::move(batch.put)),
+        voxels_(Attachment::of(std::move(batch.voxels))),
+        stop_(std::move(stop)) {
+    put_.set_wants_pass(is_passed_on());
+  }
+
+  size_t bytes() const { return voxels_.size(); }
+  bool is_passed_on() const { return bytes() >= kLeastBytesToPass; }
+
+  Async<uint64_t> put(HolderId holder) {
+    require_not_stopped(stop_);
+    const auto reply =
+        co_await roster_.call<wire::Stored>(holder, put_, Lane::bulk, transfer_time(bytes()), voxels_, stop_);
+    passes_[holder] = reply.message.pass();
+    co_return reply.message.room_bytes();
+  }
+
+  Async<uint64_t> take(HolderId taker, HolderId giver, std::stop_token stop) {
+    require_not_stopped(stop_);
+    wire::TakeBlocks order = order_;
+    order.set_giver(giver);
+    order.set_pass(passes_.at(giver));
+    const auto reply = co_await roster_.call<wire::Stored>(taker, std::move(order), Lane::bulk, transfer_time(bytes()),
+                                                           Attachment(), stop);
+    co_return reply.message.room_bytes();
+  }
+
+ private:
+  Roster& roster_;
+  wire::TakeBlocks order_;
+  wire::PutBlocks put_;
+  Attachment voxels_;
+  std::stop_token stop_;
+  std::map<HolderId, std::string> passes_;
+};
 
 // A block that is to be recorded, and what puts it on its holders.
 struct Pending {
@@ -75,11 +110,10 @@ struct Pending {
 void add_cube(Context& context, const UploadTarget& target, PreparedBlocks prepared, const Replicas& preferred,
               std::vector<Pending>& pending) {
   BlockBatch& batch = prepared.batch;
-  const Attachment voxels = Attachment::of(std::move(batch.voxels));
-  const auto put =
-      std::bind_front(put_on, std::ref(context.roster), std::move(batch.put), voxels, target.permit.terms().stop);
-  const auto writer =
-      std::make_shared<ReplicaWriter>(context, put, voxels.size(), preferred, seed_of(target.key(), prepared.cube));
+  const auto calls = std::make_shared<BatchCalls>(context.roster, batch, target.permit.terms().stop);
+  const auto writer = std::make_shared<ReplicaWriter>(context, std::bind_front(&BatchCalls::put, calls), calls->bytes(),
+                                                      preferred, seed_of(target.key(), prepared.cube));
+  if (calls->is_passed_on()) writer->pass_on(std::bind_front(&BatchCalls::take, calls));
   for (const PackedBlock& packed : batch.blocks)
     pending.push_back({{.block = packed.block,
                         .fingerprint = packed.fingerprint,

@@ -49,6 +49,7 @@ Async<> Taker::take(const wire::TakeBlocks& order, std::stop_token stop) {
   wire::SourcedBlocks& wanted = *fetch.add_wanted();
   *wanted.mutable_blocks() = order.blocks();
   wire::Source giver = co_await locate(order.giver());
+  if (giver.detour().is_last_resort()) giver.clear_detour();  // The writer's link is better spent than a gateway's.
   *wanted.add_sources() = std::move(giver);
 
   const auto loop = co_await asio::this_coro::executor;

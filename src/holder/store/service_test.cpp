@@ -207,6 +207,17 @@ TEST_F(PassingTest, TakingNeedsTheRightToPut) {
   EXPECT_EQ(b.store.read(b.store.blocks()[1], 0).values, sample_levels(35)[0].values);
 }
 
+TEST_F(PassingTest, WhatALoaderHasHadTakenIsWithdrawnWhenItLeaves) {
+  const wire::TakeBlocks order = give({3});
+  call(client, b, order);
+  const auto withdrawn = [&] { return call<wire::CopiesSetAside>(gateway, b, wire::SetAside()).message.withdrawn(); };
+  EXPECT_THAT(withdrawn(), IsEmpty());
+  run_until_done(loop, client.dial_shared(b.source.address(), Role::holder, b.source.name()))->close();
+  for (const Time limit = Clock::now() + 60s; withdrawn().empty() && Clock::now() < limit;)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(from_wire(withdrawn()), from_wire(order.blocks()));
+}
+
 TEST_F(PassingTest, APassOpensOnlyItsOwnBlocksOnItsGiverToHolders) {
   const wire::TakeBlocks order = give({3});
   SampleBatch({4}).put_in(a.store);

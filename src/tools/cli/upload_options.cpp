@@ -50,7 +50,12 @@ UploadOptions::UploadOptions()
 
 void UploadOptions::add_to(CLI::App& command) {
   // With an arena for each thread, each keeps what its largest batch took: three times --memory-mb on 32 cores.
-  command.preparse_callback([](size_t) { mallopt(M_ARENA_MAX, 2); });
+  // And the one heap keeps what is freed, since fresh pages for every block would take a third of the processor.
+  command.preparse_callback([](size_t) {
+    mallopt(M_ARENA_MAX, 1);
+    mallopt(M_MMAP_MAX, 0);
+    mallopt(M_TRIM_THRESHOLD, -1);
+  });
   access_.add_to(command);
   command.add_option("--dataset", name_, "The dataset's name")->required();
   command.add_option("--beside", beside_,
@@ -84,6 +89,8 @@ void UploadOptions::add_to(CLI::App& command) {
   command.add_option("--memory-mb", memory_mb_, "Memory for voxels on their way")
       ->check(CLI::Range(1, 1 << 24))
       ->capture_default_str();
+  command.add_option("--link-mbit", link_mbit_, "Send blocks at no more than so many Mbit/s (default: no cap)")
+      ->check(CLI::Range(1.0, 1e6));
   command.add_option("--wait", wait_s_, "Seconds to wait at the end for the coarse copies that speed up overviews")
       ->check(CLI::Range(0.0, 1e6))
       ->capture_default_str();
@@ -231,7 +238,7 @@ void UploadOptions::upload(const Dataset& found, size_t count,
     saved += done.saved;
     saved_earlier += done.found;
   };
-  Uploader uploader(gateway, share, {.threads = threads_, .memory_bytes = memory_mb_ << 20},
+  Uploader uploader(gateway, share, {.threads = threads_, .memory_bytes = memory_mb_ << 20, .link_mbit_s = link_mbit_},
                     {.on_progress = [&](const UploadProgress& progress) { line.show(progress); },
                      .on_finished = finish,
                      .on_warning = [&](const std::string& warning) { line.say(warning); }});
@@ -250,7 +257,8 @@ void UploadOptions::upload(const Dataset& found, size_t count,
   fmt::print("{}\n", dump({{"dataset", to_json(gateway.dataset())},
                            {"blocks_saved", saved},
                            {"blocks_saved_earlier", saved_earlier},
-                           {"bytes_sent", uploader.bytes_sent()},
+                           {"bytes_sent", uploader.traffic().sent_bytes},
+                           {"bytes_passed_on", uploader.traffic().passed_bytes},
                            {"coarse_copies_built", coarse.built},
                            {"coarse_copies_wanted", coarse.wanted},
                            {"seconds", to_seconds(Clock::now() - started)}}));

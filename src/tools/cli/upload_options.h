@@ -75,6 +75,7 @@ class UploadOptions {
   std::optional<uint32_t> timesteps_, first_timestep_;
   unsigned threads_;
   uint64_t memory_mb_;
+  double link_mbit_ = 0;
   double wait_s_ = 120;
   bool json_ = false, append_ = false;
 };

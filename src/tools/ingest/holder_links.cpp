@@ -33,14 +33,20 @@ Async<> watch_for_stall(ConnectionPtr connection, std::weak_ptr<const void> put,
   }
 }
 
+const wire::TimestepKey& timestep_of(const wire::PutBlocks& put) { return put.of(); }
+const wire::TimestepKey& timestep_of(const wire::TakeBlocks& order) { return order.blocks().of(); }
+
 // A holder takes nothing large on a connection until it has seen a grant there (common/net/guest.h).
 class Introductions {
  public:
-  Async<> introduce(uint32_t holder, ConnectionPtr connection, const wire::PutBlocks& put) {
+  template <class Request>
+  Async<> introduce(uint32_t holder, ConnectionPtr connection, const Request& request) {
     const std::function put_nothing = [&]() -> Async<> {
-      wire::PutBlocks nothing = put;
-      nothing.clear_copies();
+      wire::PutBlocks nothing;
+      *nothing.mutable_of() = timestep_of(request);
+      *nothing.mutable_geometry() = request.geometry();
       nothing.mutable_geometry()->clear_splits();
+      nothing.set_grant(request.grant());
       co_await connection->call<wire::Stored>(nothing, Lane::bulk, kLongestPut);
       introduced_[holder] = connection;
     };
@@ -52,26 +58,32 @@ class Introductions {
   SingleFlight<const Connection*> under_way_;
 };
 
-Async<> put_on(Endpoint& endpoint, Introductions& introductions, wire::IngestHolder holder, wire::PutBlocks message,
-               Attachment voxels, HolderLinks::Answered answered) {
-  std::optional<Fault> failure;
+// An order to take overtakes the voxels that wait for the same holder.
+template <class Request>
+Async<> store_on(Endpoint& endpoint, Introductions& introductions, wire::IngestHolder holder, Request request,
+                 Attachment voxels, size_t bytes, HolderLinks::Answered answered) {
+  HolderLinks::Answer answer;
   try {
-    const auto connection = co_await dial_source(endpoint, holder, kDialTimeout);
+    const ConnectionPtr connection = co_await dial_source(endpoint, holder, kDialTimeout);
     const auto under_way = std::make_shared<bool>();
-    const Duration patience = kStallTimeout + from_seconds(static_cast<double>(voxels.size()) / kSlowestStoreBytesPerS);
+    const Duration patience = kStallTimeout + from_seconds(static_cast<double>(bytes) / kSlowestStoreBytesPerS);
     spawn(endpoint.loop(), watch_for_stall(connection, under_way, patience));
-    co_await introductions.introduce(holder.id(), connection, message);
-    co_await connection->call<wire::Stored>(message, Lane::bulk, kLongestPut, voxels);
+    co_await introductions.introduce(holder.id(), connection, request);
+    const Lane lane = voxels.empty() ? Lane::control : Lane::bulk;
+    Parcel<wire::Stored> reply = co_await connection->call<wire::Stored>(request, lane, kLongestPut, voxels);
+    answer = std::move(reply.message);
   } catch (const Fault& fault) {
-    failure = fault;
+    answer = fault;
   }
-  answered(std::move(failure));
+  voxels = {};
+  answered(answer);
 }
 
 }  // namespace
 
 struct HolderLinks::Loop {
-  explicit Loop(const std::string& authority_pem) : endpoint(context, Credentials::anonymous(authority_pem)) {
+  Loop(const std::string& authority_pem, double mbit_s)
+      : endpoint(context, Credentials::anonymous(authority_pem), {.mbit_s = mbit_s}) {
     endpoint.router().on<wire::TakingBlocks>(Role::holder, [](const auto&) {});  // Hearing it is enough.
     thread = std::jthread([this] { context.run(); });
   }
@@ -84,16 +96,24 @@ struct HolderLinks::Loop {
   std::jthread thread;
 };
 
-HolderLinks::HolderLinks(const std::string& authority_pem, unsigned threads) {
-  while (loops_.size() < threads) loops_.push_back(std::make_unique<Loop>(authority_pem));
+HolderLinks::HolderLinks(const std::string& authority_pem, unsigned threads, double mbit_s) {
+  if (mbit_s > 0) threads = 1;  // A cap belongs to one loop.
+  while (loops_.size() < threads) loops_.push_back(std::make_unique<Loop>(authority_pem, mbit_s));
 }
 
 HolderLinks::~HolderLinks() = default;
 
 void HolderLinks::put(const wire::IngestHolder& holder, wire::PutBlocks message, Attachment voxels, Answered answered) {
   Loop& loop = *loops_[holder.id() % loops_.size()];
+  const size_t bytes = voxels.size();
+  spawn(loop.context, store_on(loop.endpoint, loop.introductions, holder, std::move(message), std::move(voxels), bytes,
+                               std::move(answered)));
+}
+
+void HolderLinks::take(const wire::IngestHolder& holder, wire::TakeBlocks order, size_t bytes, Answered answered) {
+  Loop& loop = *loops_[holder.id() % loops_.size()];
   spawn(loop.context,
-        put_on(loop.endpoint, loop.introductions, holder, std::move(message), std::move(voxels), std::move(answered)));
+        store_on(loop.endpoint, loop.introductions, holder, std::move(order), {}, bytes, std::move(answered)));
 }
 
 }  // namespace dlvr

@@ -43,19 +43,24 @@ void BatchSender::begin_round(uint32_t timestep, const BlockTree& tree, std::sha
   recall_early_copies(timestep, destinations);
   std::vector<UploadBatch> batches = make_batches(tree, destinations);
   require_wire(!batches.empty(), "plan");
-  if (!links_) links_.emplace(plan.authority_pem(), 1 + limits_.threads / kWorkersPerLinkThread);
+  if (!links_) links_.emplace(plan.authority_pem(), 1 + limits_.threads / kWorkersPerLinkThread, limits_.link_mbit_s);
   while (workers_.size() < limits_.threads) workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
   renew(timestep, plan);
 
   const std::scoped_lock lock(mutex_);
-  for (const wire::IngestHolder& holder : plan.holders()) holders_[holder.id()] = holder;
+  for (const wire::IngestHolder& holder : plan.holders()) {
+    holders_[holder.id()] = holder;
+    routes_.set_dialable(holder.id(), !holder.has_detour() || holder.detour().is_last_resort());
+  }
   rounds_.insert_or_assign(timestep,
                            Round{{plan.dataset(), timestep}, tree, std::move(source), plan.grant(), batches.size()});
   for (UploadBatch& batch : batches) {
     std::vector<HolderId> targets;
     std::ranges::set_difference(batch.replicas, batch.have_it, std::back_inserter(targets));
     const BatchId id = queue_.add(targets, batch.bytes);
-    jobs_[id] = {timestep, std::move(batch), targets};
+    // A round of one batch, such as a timestep's last block, leaves the link idle, and is done sooner straight.
+    jobs_[id] = {
+        .timestep = timestep, .batch = std::move(batch), .targets = targets, .may_be_passed = batches.size() > 1};
   }
   room_.notify_one();
 }
@@ -100,41 +105,105 @@ void BatchSender::send(BatchId id, std::unique_lock<std::mutex>& lock, const std
   lock.unlock();
   BlockBatch packed = pack_batch(*round.source, round.timestep, round.tree, job.batch);
   const Attachment voxels = Attachment::of(std::move(packed.voxels));
+  job.records.clear();
   for (const PackedBlock& block : packed.blocks) job.records.push_back(record_of(block, job.batch));
+  job.bytes = voxels.size();
+  job.order = packed.order_to_take();
   lock.lock();
   if (!renewed_.wait(lock, stop, [&] { return Clock::now() < may_send_until_; })) return;
   packed.put.set_grant(round.grant);
   queue_.made(id, voxels.size());
-  std::vector<HolderId> barred;
+
+  std::vector<HolderId> allowed, barred;
   for (const HolderId holder : job.targets) {
-    if (revoked_.contains(holder)) {
-      barred.push_back(holder);
-      continue;
-    }
-    bytes_sent_ += voxels.size();
-    links_->put(holders_.at(holder), packed.put, voxels,
-                [this, id, holder](const std::optional<Fault>& failure) { note_answer(id, holder, failure); });
+    if (std::ranges::count(job.stored_on, holder) == 0)
+      (revoked_.contains(holder) ? barred : allowed).push_back(holder);
   }
-  lock.unlock();
-  for (const HolderId holder : barred)
-    note_answer(id, holder, Fault(FaultKind::unavailable, "revoked", "it is revoked"));
-  lock.lock();
+  const bool is_passed = job.may_be_passed && job.bytes >= kLeastBytesToPass;
+  job.route = is_passed ? routes_.choose(allowed, job.bytes, Clock::now()) : BatchRoute{.direct = allowed};
+  job.open_puts = job.route.direct.size();
+  packed.put.set_wants_pass(!job.route.takers.empty());
+  for (const HolderId holder : job.route.direct) {
+    traffic_.sent_bytes += job.bytes;
+    links_->put(holders_.at(holder), packed.put, voxels, std::bind_front(&BatchSender::note_put, this, id, holder));
+  }
+  for (const HolderId holder : barred) {
+    note_failure(holder, "it is revoked");
+    end_call(id, holder);
+  }
 }
 
-void BatchSender::note_answer(BatchId id, HolderId holder, const std::optional<Fault>& failure) {
+void BatchSender::note_put(BatchId id, HolderId holder, const HolderLinks::Answer& answer) {
   const std::scoped_lock lock(mutex_);
-  if (failure) {
-    news_.failures.try_emplace(holder, holders_.at(holder).name() + ": " + failure->what());
-    for (const BatchId dropped : queue_.drop_waiting(holder)) end_job(dropped);
+  Job& job = jobs_.at(id);
+  if (--job.open_puts == 0) queue_.sent(id);
+  if (holder == job.route.direct.front()) pass_on(id, std::get_if<wire::Stored>(&answer));
+  note_answer(id, holder, answer);
+}
+
+// If the giver has failed, the blocks need another round anyway, and so the takers wait for that.
+void BatchSender::pass_on(BatchId id, const wire::Stored* stored) {
+  Job& job = jobs_.at(id);
+  const HolderId giver = job.route.direct.front();
+  job.order.set_grant(rounds_.at(job.timestep).grant);
+  job.order.set_giver(giver);
+  if (stored) job.order.set_pass(stored->pass());
+  for (const HolderId taker : job.route.takers) {
+    if (revoked_.contains(taker)) note_failure(taker, "it is revoked");
+    if (stored && !revoked_.contains(taker)) {
+      links_->take(holders_.at(taker), job.order, job.bytes, std::bind_front(&BatchSender::note_take, this, id, taker));
+    } else {
+      routes_.end_pass(giver, job.bytes);
+      end_call(id, taker);
+    }
+  }
+}
+
+void BatchSender::note_take(BatchId id, HolderId taker, const HolderLinks::Answer& answer) {
+  const std::scoped_lock lock(mutex_);
+  Job& job = jobs_.at(id);
+  const HolderId giver = job.route.direct.front();
+  routes_.end_pass(giver, job.bytes);
+  const Fault* const failure = std::get_if<Fault>(&answer);
+  if (failure && failure->reason == "no_source") {
+    routes_.note_outcome(giver, taker, false, Clock::now());
+    job.missed.push_back(taker);
+    return end_call(id, taker);
+  }
+  if (!failure) {
+    routes_.note_outcome(giver, taker, true, Clock::now());
+    traffic_.passed_bytes += job.bytes;
+  }
+  note_answer(id, taker, answer);
+}
+
+void BatchSender::note_answer(BatchId id, HolderId holder, const HolderLinks::Answer& answer) {
+  if (const Fault* const failure = std::get_if<Fault>(&answer)) {
+    note_failure(holder, failure->what());
   } else {
     jobs_.at(id).stored_on.push_back(holder);
   }
+  end_call(id, holder);
+}
+
+void BatchSender::note_failure(HolderId holder, std::string_view reason) {
+  news_.failures.try_emplace(holder, holders_.at(holder).name() + ": " + std::string(reason));
+  for (const BatchId dropped : queue_.drop_waiting(holder)) end_job(dropped);
+}
+
+void BatchSender::end_call(BatchId id, HolderId holder) {
   if (queue_.answered(id, holder)) end_job(id);
   room_.notify_one();
 }
 
 void BatchSender::end_job(BatchId id) {
   Job job = std::move(jobs_.extract(id).mapped());
+  if (!job.missed.empty() && job.stored_on.size() + job.missed.size() == job.targets.size()) {
+    job.may_be_passed = false;
+    const BatchId again = queue_.add(std::exchange(job.missed, {}), job.batch.bytes, /*is_overdue=*/true);
+    jobs_[again] = std::move(job);
+    return;
+  }
   for (wire::StoredBlock& record : job.records) {
     if (job.stored_on.size() < job.targets.size()) {
       early_copies_[{job.timestep, record.block()}].insert(job.stored_on.begin(), job.stored_on.end());
@@ -169,9 +238,9 @@ bool BatchSender::is_short_of_work() const {
   return queue_.is_short();
 }
 
-uint64_t BatchSender::bytes_sent() const {
+BatchSender::Traffic BatchSender::traffic() const {
   const std::scoped_lock lock(mutex_);
-  return bytes_sent_;
+  return traffic_;
 }
 
 }  // namespace dlvr

@@ -9,6 +9,7 @@
 
 #include "common/base/time.h"
 #include "common/volume/keys.h"
+#include "tools/ingest/batch_routes.h"
 #include "tools/ingest/batches.h"
 #include "tools/ingest/holder_links.h"
 #include "tools/ingest/upload_queue.h"
@@ -20,10 +21,12 @@ namespace dlvr {
 struct WriterLimits {
   unsigned threads = 1;
   uint64_t memory_bytes = 0;  // For voxels on their way.
+  double link_mbit_s = 0;     // 0 is no cap.
 };
 
-// Makes blocks and sends them to their holders, in the background. Work comes in rounds, each one plan's blocks of one
-// timestep. Blocks with a holder that fails are left out, for the timestep's next round.
+// Makes blocks in the background, sends each to one of its holders, and has the others take it from there. What is not
+// passed on is made again, and sent straight. Work comes in rounds, each one plan's blocks of one timestep. Blocks with
+// a holder that fails are left out, for the timestep's next round.
 class BatchSender {
  public:
   static constexpr Duration kTermsLifetime = std::chrono::seconds(4);
@@ -50,7 +53,12 @@ class BatchSender {
 
   // Whether a further round could fill holders that would otherwise idle.
   bool is_short_of_work() const;
-  uint64_t bytes_sent() const;
+
+  struct Traffic {
+    uint64_t sent_bytes = 0;    // By this writer.
+    uint64_t passed_bytes = 0;  // From holder to holder.
+  };
+  Traffic traffic() const;
 
  private:
   struct Round {
@@ -64,15 +72,29 @@ class BatchSender {
     uint32_t timestep = 0;
     UploadBatch batch;
     std::vector<HolderId> targets;  // Those of its replicas that lack it.
-    std::vector<wire::StoredBlock> records;
     std::vector<HolderId> stored_on;
+    bool may_be_passed = true;
+    std::vector<HolderId> missed;  // Takers that did not get it.
+
+    // The rest is set when it is made.
+    std::vector<wire::StoredBlock> records;
+    size_t bytes = 0;
+    BatchRoute route;
+    size_t open_puts = 0;
+    wire::TakeBlocks order;
   };
   using BatchId = UploadQueue::BatchId;
 
   void recall_early_copies(uint32_t timestep, std::span<Destination> destinations);
   void work(const std::stop_token& stop);
   void send(BatchId id, std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
-  void note_answer(BatchId id, HolderId holder, const std::optional<Fault>& failure);
+  void note_put(BatchId id, HolderId holder, const HolderLinks::Answer& answer);
+  void note_take(BatchId id, HolderId taker, const HolderLinks::Answer& answer);
+  // These need the lock.
+  void pass_on(BatchId id, const wire::Stored* stored);
+  void note_answer(BatchId id, HolderId holder, const HolderLinks::Answer& answer);
+  void note_failure(HolderId holder, std::string_view reason);
+  void end_call(BatchId id, HolderId holder);
   void end_job(BatchId id);
 
   const WriterLimits limits_;
@@ -82,13 +104,14 @@ class BatchSender {
   Time may_send_until_;
   std::set<HolderId> revoked_;
   UploadQueue queue_;
+  BatchRoutes routes_;
   std::map<HolderId, wire::IngestHolder> holders_;
   std::map<uint32_t, Round> rounds_;
   std::map<BatchId, Job> jobs_;
   // The copies that blocks got in a round that failed them, by timestep and block. They are not sent again.
   std::map<std::pair<uint32_t, BlockId>, std::set<HolderId>> early_copies_;
   News news_;
-  uint64_t bytes_sent_ = 0;
+  Traffic traffic_;
   std::exception_ptr error_;
 
   // Last, so that their threads end first. Both start with the first round.

@@ -20,9 +20,9 @@ constexpr size_t kLookAhead = 2048;
 
 }  // namespace
 
-UploadQueue::BatchId UploadQueue::add(std::vector<HolderId> holders, uint64_t bytes) {
+UploadQueue::BatchId UploadQueue::add(std::vector<HolderId> holders, uint64_t bytes, bool is_overdue) {
   for (const HolderId holder : holders) backlogs_.try_emplace(holder);
-  return waiting_.emplace_back(Batch{++last_id_, std::move(holders), bytes}).id;
+  return waiting_.insert(is_overdue ? waiting_.begin() : waiting_.end(), {++last_id_, std::move(holders), bytes})->id;
 }
 
 bool UploadQueue::can_start(const Batch& batch) const {
@@ -47,9 +47,9 @@ std::optional<UploadQueue::BatchId> UploadQueue::take() {
   if (next == waiting_.end()) return std::nullopt;
   if (used_bytes_ > 0 && used_bytes_ + kCopiesWhileMaking * next->bytes > memory_bytes_) return std::nullopt;
 
-  const Batch& batch = under_way_[next->id] = *next;
+  Batch& batch = under_way_[next->id] = *next;
   waiting_.erase(next);
-  used_bytes_ += kCopiesWhileMaking * batch.bytes;
+  set_memory(batch, kCopiesWhileMaking * batch.bytes);
   for (const HolderId holder : batch.holders) {
     ++backlogs_[holder].batches;
     backlogs_[holder].bytes += batch.bytes;
@@ -59,9 +59,16 @@ std::optional<UploadQueue::BatchId> UploadQueue::take() {
 
 void UploadQueue::made(BatchId id, uint64_t bytes) {
   Batch& batch = under_way_.at(id);
-  used_bytes_ = used_bytes_ - kCopiesWhileMaking * batch.bytes + bytes;
+  set_memory(batch, bytes);
   for (const HolderId holder : batch.holders) backlogs_[holder].bytes = backlogs_[holder].bytes - batch.bytes + bytes;
   batch.bytes = bytes;
+}
+
+void UploadQueue::sent(BatchId id) { set_memory(under_way_.at(id), 0); }
+
+void UploadQueue::set_memory(Batch& batch, uint64_t bytes) {
+  used_bytes_ = used_bytes_ - batch.memory_bytes + bytes;
+  batch.memory_bytes = bytes;
 }
 
 bool UploadQueue::answered(BatchId id, HolderId holder) {
@@ -70,7 +77,7 @@ bool UploadQueue::answered(BatchId id, HolderId holder) {
   backlogs_[holder].bytes -= batch.bytes;
   std::erase(batch.holders, holder);
   if (!batch.holders.empty()) return false;
-  used_bytes_ -= batch.bytes;
+  set_memory(batch, 0);
   under_way_.erase(id);
   return true;
 }

@@ -19,14 +19,17 @@ class UploadQueue {
   // One batch is allowed even if it is larger than `memory_bytes`.
   explicit UploadQueue(uint64_t memory_bytes) : memory_bytes_(memory_bytes) {}
 
-  // `bytes` is its size before coding.
-  BatchId add(std::vector<HolderId> holders, uint64_t bytes);
+  // `bytes` is its size before coding. One that is overdue goes ahead of those that wait.
+  BatchId add(std::vector<HolderId> holders, uint64_t bytes, bool is_overdue = false);
 
   // Nothing if no batch can start before another has made progress.
   std::optional<BatchId> take();
 
   // The batch has been made, which frees the memory that making it took, and shows its true size.
   void made(BatchId batch, uint64_t bytes);
+
+  // Its bytes have left memory, though holders may still be passing them on.
+  void sent(BatchId batch);
 
   // Returns true once all its holders have answered.
   bool answered(BatchId batch, HolderId holder);
@@ -42,6 +45,7 @@ class UploadQueue {
     BatchId id = 0;
     std::vector<HolderId> holders;  // Those that have yet to answer.
     uint64_t bytes = 0;
+    uint64_t memory_bytes = 0;
   };
   struct Backlog {
     int batches = 0;
@@ -49,6 +53,7 @@ class UploadQueue {
   };
 
   bool can_start(const Batch& batch) const;
+  void set_memory(Batch& batch, uint64_t bytes);
 
   uint64_t memory_bytes_, used_bytes_ = 0;
   BatchId last_id_ = 0;

@@ -49,6 +49,13 @@ TEST(UploadQueue, MemoryIsHeldUntilTheLastHolderAnswers) {
   EXPECT_THAT(make_all(queue), ElementsAre(3));
 }
 
+TEST(UploadQueue, ABatchThatIsBeingPassedOnTakesNoMemory) {
+  UploadQueue queue = queue_of(5 * kBytes, {{0, 1, 2}, {3, 4, 5}, {6, 7, 8}});
+  EXPECT_THAT(make_all(queue), ElementsAre(1, 2));
+  queue.sent(1);
+  EXPECT_THAT(make_all(queue), ElementsAre(3));
+}
+
 TEST(UploadQueue, CodingMakesRoomForMore) {
   UploadQueue queue = queue_of(5 * kBytes, {{0, 1, 2}, {3, 4, 5}, {6, 7, 8}, {9, 10, 11}});
   EXPECT_THAT(make_all(queue, kBytes / 2), ElementsAre(1, 2, 3));

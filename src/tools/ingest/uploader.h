@@ -42,7 +42,7 @@ class Uploader {
   // them that have lost a copy are sent again.
   void upload(uint32_t first, uint32_t end, const Open& open);
 
-  uint64_t bytes_sent() const { return sender_.bytes_sent(); }
+  BatchSender::Traffic traffic() const { return sender_.traffic(); }
 
  private:
   struct Timestep {
