@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/base/timing.h"
-#include "common/net/fleet.h"
 #include "common/protocol/receipts.h"
 #include "common/volume/far_places.h"
 
@@ -241,7 +240,7 @@ void Scheduler::sample_load(Time now) {
   const auto is_heard = [&](HolderId id) { return fleet_.holders()[id].last_heard > now - kFarBehind; };
   if (std::ranges::any_of(far_behind, is_heard) &&
       2 * std::ssize(far_behind) > std::ranges::count(fleet_.holders(), Standing::well, &HolderModel::standing))
-    speeds_known_from_ = now + kHeartbeat;
+    speeds_known_from_ = now + kMissedHeartbeat;
   fleet_.sample(overdue, of_sketches, sampled_ = now);
   if (fleet_.prices.is_contended() && spdlog::should_log(spdlog::level::debug)) log_load(fleet_, now);
 }
