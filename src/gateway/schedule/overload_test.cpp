@@ -186,5 +186,18 @@ TEST_F(Overload, APassWhoseLastResortsAreHandedBackIsGivenUp) {
               testing::AllOf(testing::Gt(0), testing::Le(2 * first_tries)));
 }
 
+TEST_F(Overload, OnePieceThatIsHandedBackAgainAndAgainDoesNotEndItsPass) {
+  request(1);
+  run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
+  const BlockId heavy = ranked_view->ranking().front().id;
+  const auto is_heavy = [&](const SentTask& task) { return level_in(task, heavy) != kMissing; };
+  run_for(1700ms, [&](const SentTask& task) { return is_heavy(task) ? ResultKind::declined : ResultKind::drawn; });
+  ASSERT_GT(
+      std::ranges::count_if(sent, [&](const SentTask& task) { return task.declined && task.finest() == kCoarsest; }),
+      8);
+  EXPECT_EQ(pass_of(sent.back().task.id), 1);
+  EXPECT_THAT(run_to_end(all_draw).levels, testing::Contains(0));
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -400,8 +400,10 @@ bool Pass::is_failing() const {
   const bool is_declined = tally.effort_declined > frame_.fleet.tuning.give_up * tally.effort;
   // A coarser level takes an eighth of the reading, so backups shrink such a pass, and it keeps its place at the disks.
   const bool is_disk_bound = plan_.demand[kDisks] > plan_.demand[kHolders];
+  // One piece can be handed back many times.
+  const double many_slots = frame_.fleet.tuning.give_up * std::ssize(slots_);
   const bool is_past_mending =
-      tally.last_resorts_declined >= std::max<double>(kManyDeclined, frame_.fleet.tuning.give_up * std::ssize(slots_));
+      tally.last_resorts_declined >= std::max<double>(kManyDeclined, many_slots) && open_slots_ >= many_slots;
   // To finish it then takes less than a pass of half the size would.
   const bool is_half_done = 2 * open_slots_ < slots_.size();
   if (!terms_.is_sketch)
