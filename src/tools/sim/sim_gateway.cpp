@@ -231,7 +231,7 @@ void SimGateway::check_truth_of(const Event& event, uint32_t timestep, const Tru
   }
   for (size_t n = 0; n < event.blocks.size(); ++n) {
     const BlockId block = event.blocks[n];
-    const bool is_true = world_.holds(holder, timestep, block, event.level) &&
+    const bool is_true = world_.holds(holder, timestep, block, event.part(n), event.level) &&
                          (event.sent_ms ? asked.contains({block, event.part(n)}) : event.kind == EventKind::failure) &&
                          (event.kind == EventKind::timeout || world_.machines[holder].ever_failed);
     if (!is_true)

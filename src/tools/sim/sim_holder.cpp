@@ -80,7 +80,9 @@ void SimHolder::start() {
 
 // A run begins with holders that have been up for long enough to have read ahead.
 void SimHolder::warm(bool at_once) {
-  for (const RegionKey& region : world_.machines[id_].regions) queue_.prefetch_region(world_.geometry, region);
+  for (const RegionKey& region : world_.machines[id_].regions) {
+    if (!region.is_bundle()) queue_.prefetch_region(world_.geometry, region);
+  }
   while (at_once && queue_.has_reading()) queue_.finish_read(read(), world_.timeline.now());
   work();
 }
@@ -163,7 +165,7 @@ double SimHolder::share_needed(const Job& job, const BrickKey& key) const {
   for_each_drawn_block(geometry, job.task, [&](const DrawnBlock& block) {
     if (block.level != key.level || (!key.region && block.id != key.corner)) return;
     const double seen = std::min(gateways_[job.requester].share_seen(job.frame, block) * (1 << key.level), 1.0);
-    blocks += block.box.is_part() ? seen / 8 : seen;
+    blocks += block.box.is_part() && key.part == kWholeBlock ? seen / 8 : seen;
   });
   const int edge = key.region ? region_edge(geometry.block, key.region) : 1;
   return blocks / geometry.cell_around(geometry.block_at(key.corner), edge).count();

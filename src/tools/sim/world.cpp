@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "common/volume/bundles.h"
 #include "gateway/placement/placement.h"
 #include "gateway/placement/region_plan.h"
 #include "gateway/placement/region_sets.h"
@@ -9,6 +10,9 @@
 
 namespace dlvr {
 namespace {
+
+// As a cluster keeps the parts of most fields.
+constexpr int kPartCopies = 2, kPartBits = 6;
 
 Geometry cube_of(int grid, int block) { return {{grid * block, grid * block, grid * block}, block}; }
 
@@ -48,23 +52,27 @@ void SimWorld::add_regions(const TimestepFacts& facts) {
   for (const SimMachine& machine : machines) {
     hosts.push_back({static_cast<HolderId>(hosts.size()), machine.group, 1 / machine.slowdown, true});
   }
-  for (const RegionSet& set : region_sets(geometry, parse_region_copies(scenario.region_copies))) {
+  for (const RegionSet& set : region_sets(geometry, parse_region_copies(scenario.region_copies, kPartCopies))) {
     std::vector<RegionPlacement> placements(set.corners.size());
     place_regions(placements, set.copies, hosts, facts.key.timestep * kLevels + set.finest);
     for (size_t n = 0; n < placements.size(); ++n) {
       for (const HolderId holder : placements[n].add) {
-        region_copies_.emplace(holder, machines[holder].regions.emplace_back(facts.region(set.finest, set.corners[n])));
+        RegionKey& region = machines[holder].regions.emplace_back(facts.region(set.finest, set.corners[n]));
+        region_copies_.emplace(holder, region);
+        if (region.is_bundle()) region.bits = kPartBits;
       }
     }
   }
 }
 
-bool SimWorld::holds(HolderId holder, uint32_t timestep, BlockId block, Level level) const {
+bool SimWorld::holds(HolderId holder, uint32_t timestep, BlockId block, Part part, Level level) const {
   const ReadyTimestep& ready = timesteps_.at(timestep);
   for (Level finest = 1; finest <= level; ++finest) {
     const IndexBox cell = geometry.cell_around(geometry.block_at(block), region_edge(geometry.block, finest));
     if (region_copies_.contains({holder, ready.facts->region(finest, geometry.block_id(cell.low))})) return true;
   }
+  const auto bundle = [&] { return ready.facts->region(0, Bundles(ready.facts->tree).bundle_of(block, part)); };
+  if (part != kWholeBlock && region_copies_.contains({holder, bundle()})) return true;
   return std::ranges::count((*ready.replicas)[block], holder) > 0;
 }
 

@@ -28,7 +28,7 @@ struct SimWorld {
   double one_way_s(int group, int other_group) const {
     return group == other_group ? 0 : scenario.round_trip_ms / 2000;
   }
-  bool holds(HolderId holder, uint32_t timestep, BlockId block, Level level) const;
+  bool holds(HolderId holder, uint32_t timestep, BlockId block, Part part, Level level) const;
 
   const Scenario scenario;
   const Geometry geometry;
