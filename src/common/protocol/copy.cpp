@@ -38,12 +38,12 @@ void CodedCopy::check_tiles(Level level) const {
   check_level(stored_box(geometry_, blocks_, level), checksums_[level], levels_[level]);
 }
 
-void CodedCopy::decode(Level level, Voxels& voxels) const {
+void CodedCopy::decode(Level level, Voxels& voxels, const std::function<void()>& pace) const {
   voxels.level = level;
   voxels.box = stored_box(geometry_, blocks_, level);
   reserve_huge(voxels.values, voxels.box.count());
   voxels.values.resize(voxels.box.count());
-  decode_level(voxels.box, checksums_[level], levels_[level], voxels.values);
+  decode_level(voxels.box, checksums_[level], levels_[level], voxels.values, pace);
 }
 
 Voxels verified_level(const BlockTree& tree, const BlockKey& key, Level level, const wire::BlockCopies& answer,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -57,7 +58,7 @@ class CodedCopy {
   // Finds damage, at the speed of memory. It trusts the sender to have coded the right floats.
   void check_tiles(Level level) const;
   // Checks the floats themselves. `voxels` keeps its memory from one call to the next.
-  void decode(Level level, Voxels& voxels) const;
+  void decode(Level level, Voxels& voxels, const std::function<void()>& pace = {}) const;
 
  private:
   void take_levels(const google::protobuf::RepeatedField<uint32_t>& sizes, Level finest, Level coarsest,

@@ -17,6 +17,22 @@ IndexBox within_reach(IndexBox part, const IndexBox& whole) {
   return part;
 }
 
+// Gives the voxels of each layer of tiles.
+template <class Visit>
+void for_each_layer(const TileGrid& grid, const std::function<void()>& pace, Visit visit) {
+  int64_t unpaced = 0;
+  for (Index3 tile = grid.tiles().low; tile[2] < grid.tiles().high[2]; ++tile[2]) {
+    IndexBox layer = grid.voxels();
+    layer.low[2] = grid.voxels_of(tile).low[2];
+    layer.high[2] = grid.voxels_of(tile).high[2];
+    visit(layer);
+    unpaced += layer.count();
+    if (!pace || unpaced < kPacedVoxels) continue;
+    unpaced = 0;
+    pace();
+  }
+}
+
 }  // namespace
 
 uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::string& out,
@@ -61,25 +77,30 @@ void check_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std
   TileSet::viewing(box, raw_checksum, coded);
 }
 
-void decode_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded,
-                  std::span<float> values) {
+void decode_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded, std::span<float> values,
+                  const std::function<void()>& pace) {
   const TileSet set = TileSet::viewing(box, raw_checksum, coded);
-  set.decode(set.depths(), box, values);
+  for_each_layer(set.index().grid(), pace, [&](const IndexBox& layer) {
+    set.decode(set.depths(), layer, values.subspan(box.offset(layer.low), layer.count()));
+  });
   if (checksum(std::as_bytes(values)) != raw_checksum) throw bad_tiles();
 }
 
 void check_ranges(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded,
-                  std::span<const float> values) {
+                  std::span<const float> values, const std::function<void()>& pace) {
   const TileIndex index(box, raw_checksum, coded);
   const TileGrid& grid = index.grid();
   std::vector<float> around;
-  for (size_t tile = 0; tile < grid.size(); ++tile) {
-    const IndexBox reach = within_reach(grid.voxels_of(grid.tiles().at(tile)), box);
-    around.resize(reach.count());
-    copy_overlap(box, values, reach, around);
-    const TileRange found = finite_range(around), stated = index.entries()[tile].range;
-    if (found.low != stated.low || found.high != stated.high) throw bad_tiles();
-  }
+  for_each_layer(grid, pace, [&](const IndexBox& layer) {
+    const IndexBox tiles = grid.tiles_meeting(layer);
+    for (int64_t n = 0; n < tiles.count(); ++n) {
+      const IndexBox reach = within_reach(grid.voxels_of(tiles.at(n)), box);
+      around.resize(reach.count());
+      copy_overlap(box, values, reach, around);
+      const TileRange found = finite_range(around), stated = index.entries()[grid.tiles().offset(tiles.at(n))].range;
+      if (found.low != stated.low || found.high != stated.high) throw bad_tiles();
+    }
+  });
 }
 
 }  // namespace dlvr

@@ -20,12 +20,15 @@ uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::s
 // Throws a Fault, "bad_checksum", unless the index and every tile match their checksums.
 void check_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded);
 
+// About a millisecond's work. The two below call `pace` after each piece of so many voxels, or layer of tiles.
+constexpr int64_t kPacedVoxels = 1 << 18;
+
 // Throws the same, and also unless the floats match theirs.
-void decode_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded,
-                  std::span<float> values);
+void decode_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded, std::span<float> values,
+                  const std::function<void()>& pace = {});
 
 // Throws the same unless the index has the true range of each tile of these floats. Tiles are skipped by their ranges.
 void check_ranges(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded,
-                  std::span<const float> values);
+                  std::span<const float> values, const std::function<void()>& pace = {});
 
 }  // namespace dlvr

@@ -72,6 +72,19 @@ TEST(CodedLevel, EveryProcessorWritesTheSameBytesAndReadsBackEveryBit) {
   }
 }
 
+TEST(CodedLevel, ALargeLevelIsDecodedAndCheckedInPieces) {
+  Coded coded({130, 130, 66}, kFields[1]);
+  int pieces = 0;
+  std::vector<float> back(coded.values.size());
+  decode_level(coded.box, coded.sum, coded.span(), back, [&] { ++pieces; });
+  EXPECT_TRUE(same_bits(back, coded.values));
+  EXPECT_EQ(std::exchange(pieces, 0), 4);
+  check_ranges(coded.box, coded.sum, coded.span(), back, [&] { ++pieces; });
+  EXPECT_EQ(pieces, 4);
+  back.back() = 1e30F;
+  EXPECT_ANY_THROW(check_ranges(coded.box, coded.sum, coded.span(), back));
+}
+
 TEST(CodedLevel, ShrinksSmoothFieldsAndIntegersAndBarelyGrowsNoise) {
   const auto bits = [](int field) { return 8.0 * Coded({64, 64, 64}, kFields[field]).bytes.size() / (64 * 64 * 64); };
   EXPECT_LT(bits(0), 34);

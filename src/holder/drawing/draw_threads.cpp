@@ -31,9 +31,8 @@ constexpr double kMostOverhead = 1;
 
 // While frames keep the holder busy, all other work together gets this share of a core, and a piece done this often.
 constexpr double kOtherWorkShare = 0.1;
-constexpr Duration kLongestWait = 250ms;
 // On a slow holder a piece takes as long as a short frame, so none begins beside a sketch until it has waited so long.
-constexpr Duration kLongestWaitForSketches = 1s;
+constexpr Duration kLongestWait = 1s;
 
 constexpr Duration kWatchInterval = 40ms;
 
@@ -373,7 +372,7 @@ void DrawThreads::give_way() {
   const Duration rest = from_seconds(piece_cpu_s / std::min(processor_.cores(), 1.0) * (1 / kOtherWorkShare - 1));
   other_work_due_ = queue_.is_idle() ? now : std::min(std::max(other_work_due_, now) + rest, now + kLongestWait);
   became_idle_.wait_until(lock, Time(other_work_due_), [this] { return queue_.is_idle(); });
-  sketches_ended_.wait_until(lock, now + kLongestWaitForSketches, [this] { return !queue_.has_sketch(); });
+  sketches_ended_.wait_until(lock, now + kLongestWait, [this] { return !queue_.has_sketch(); });
   throttle_.resume();
 }
 

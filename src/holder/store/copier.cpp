@@ -61,8 +61,14 @@ void require_each_block_once(const wire::BuildRegion& order, const Geometry& geo
 }
 
 // The fingerprint does not cover the index, and a new copy will outlast its source.
-void check_index(const CodedCopy& coded, BlockId /*block*/, const Voxels& level) {
-  check_ranges(level.box, coded.checksums()[level.level], coded.levels()[level.level], level.values);
+void check_index(const CodedCopy& coded, const Voxels& level, const Pace& pace) {
+  check_ranges(level.box, coded.checksums()[level.level], coded.levels()[level.level], level.values, pace);
+}
+
+void hash_level(std::span<const float> values, VoxelHasher& hasher, const Pace& pace) {
+  for (; std::ssize(values) > kPacedVoxels; values = values.subspan(kPacedVoxels), pace())
+    hasher.add_level(values.first(kPacedVoxels));
+  hasher.add_level(values);
 }
 
 }  // namespace
@@ -81,7 +87,10 @@ Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order, std::stop_tok
     if (upload) require_not_stopped(stop);
     store.put(of, tree, items, Clock::now(), workers_.pace);
   };
-  const Gathering gathering{tree, 0, order.grant(), stop, check_index, save, order.hashes(), upload};
+  const auto check = [&](const CodedCopy& coded, BlockId, const Voxels& level) {
+    check_index(coded, level, workers_.pace);
+  };
+  const Gathering gathering{tree, 0, order.grant(), stop, check, save, order.hashes(), upload};
   const auto fetch_set = [&](size_t n) -> Async<> {
     const wire::SourcedBlocks& set = order.wanted(n);
     std::vector<BlockKey> keys = keys_within(set.blocks(), of, tree);
@@ -107,7 +116,7 @@ Async<wire::MadeBlocks> Copier::duplicate(const wire::CopyBlocks& order, std::st
   BlockLevels levels;
   std::map<BlockId, PackedBlock> described;
   const auto describe = [&](const CodedCopy& coded, BlockId block, const Voxels& level) {
-    check_index(coded, block, level);
+    check_index(coded, level, workers_.pace);
     levels[level.level] = level;
     if (level.level < kCoarsest) return;
     PackedBlock packed = describe_block(tree, block, std::exchange(levels, {}));
@@ -201,6 +210,7 @@ void Copier::take_wanted(const Gathering& gathering, const Parcel<wire::BlockCop
   std::vector<NewItem> items;
   auto voxels = answer.attachment.bytes();
   Voxels decoded;
+  int64_t unpaced = 0;
   try {
     for (const wire::BlockCopy& copy : answer.message.copies()) {
       const auto key = std::ranges::find(keys, copy.block(), &BlockKey::block);
@@ -210,13 +220,17 @@ void Copier::take_wanted(const Gathering& gathering, const Parcel<wire::BlockCop
       const auto hash = gathering.hashes.find(key->block);
       VoxelHasher hasher;
       for (Level level = gathering.finest; level < kLevels; ++level) {
-        coded.decode(level, decoded);
+        coded.decode(level, decoded, workers_.pace);
         gathering.take_level(coded, key->block, decoded);
-        if (hash != gathering.hashes.end()) hasher.add_level(decoded.values);
+        if (hash != gathering.hashes.end()) hash_level(decoded.values, hasher, workers_.pace);
+        unpaced += std::ssize(decoded.values);
       }
       if (hash != gathering.hashes.end()) hasher.require(voxel_hash_from_wire(hash->second));
       items.push_back({{key->block, 0, coded.checksums()}, coded.levels(), true});
       keys.erase(key);
+      if (unpaced < kPacedVoxels) continue;
+      unpaced = 0;
+      workers_.pace();
     }
   } catch (const Fault& fault) {
     spdlog::warn("another holder sent a bad copy: {}", fault.what());

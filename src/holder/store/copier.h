@@ -52,8 +52,7 @@ class Copier {
   Async<bool> add_to(BundleDraft& draft, std::span<const BlockId> blocks, const Parcel<wire::PartCopies>& answer);
 
   // Moves the blocks that the answer truly holds out of `keys`. What follows a bad one is ignored.
-  static void take_wanted(const Gathering& gathering, const Parcel<wire::BlockCopies>& answer,
-                          std::vector<BlockKey>& keys);
+  void take_wanted(const Gathering& gathering, const Parcel<wire::BlockCopies>& answer, std::vector<BlockKey>& keys);
 
   // Both give the blocks that they could not get.
   Async<std::vector<BlockKey>> gather(const Gathering& gathering, std::vector<BlockKey> keys, const Sources& sources);
