@@ -13,7 +13,6 @@
 #include "common/base/timing.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/receipts.h"
-#include "common/protocol/region_wire.h"
 #include "common/protocol/task_blocks.h"
 
 namespace dlvr {
@@ -80,8 +79,7 @@ DrawService::DrawService(Node& node, Store& store)
     if (connection->peer().role == Role::gateway) welcome(connection);
   });
   store.listen([this](const StoreChange& change) {
-    if (change.regions_added.empty() && change.regions_removed.empty()) return;
-    asio::post(node_.loop(), [this, change] { announce(change); });
+    if (!change.regions_added.empty()) asio::post(node_.loop(), [this, added = change.regions_added] { warm(added); });
   });
   warm(store.regions());
   spawn(node.loop(), beat());
@@ -164,7 +162,6 @@ void DrawService::welcome(const ConnectionPtr& connection) {
     send_answers();
     gateways_.erase(requester);
   });
-  connection->send(announcement_of(store_.regions()));
   tell_load(gateways_[requester], Told(load()));
   uplink_.add(requester, connection);
 }
@@ -257,12 +254,6 @@ void DrawService::warm(std::vector<RegionKey> regions) {
       if (const std::optional<Geometry> geometry = store_.geometry_of(region)) queue.prefetch_region(*geometry, region);
     }
   });
-}
-
-void DrawService::announce(const StoreChange& change) {
-  warm(change.regions_added);
-  const wire::Regions message = announcement_of(change.regions_added, change.regions_removed);
-  for (const auto& [requester, gateway] : gateways_) gateway.connection->send(message);
 }
 
 void DrawService::send_answers_soon() {

@@ -15,8 +15,7 @@
 
 namespace dlvr {
 
-// A holder's side of frames: takes gateways' orders and cancels, and sends them partial images, heartbeats and news of
-// its regions.
+// A holder's side of frames: takes gateways' orders and cancels, and sends them partial images and heartbeats.
 class DrawService {
  public:
   DrawService(Node& node, Store& store);
@@ -62,7 +61,6 @@ class DrawService {
   Async<> borrow_for(std::shared_ptr<Job> job);
   void decline_late();
   void cancel(const ConnectionPtr& from, const wire::Cancel& message);
-  void announce(const StoreChange& change);
   void warm(std::vector<RegionKey> regions);
   void send_answers_soon();
   Async<> await_answers();
