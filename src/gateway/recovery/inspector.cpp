@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 constexpr Duration kPatience = 5s, kLookAgain = 100ms, kPauseAfterFailure = 2s;
 
 Async<bool> has_more_than_catalog(Context& context, HolderId holder) {
-  co_await context.catalog.load_all();
   HolderSurvey survey;
   co_await survey_holder(context.roster, holder, survey);
   const Replica& replica = context.catalog.replica();
@@ -88,6 +87,8 @@ Async<> Inspector::keep_trying(HolderId holder) {
 }
 
 Async<> Inspector::inspect(HolderId holder) {
+  const std::function load = [this] { return context_.catalog.load_all(); };
+  co_await loading_.run_or_join(0, load);
   bool has_more = co_await has_more_than_catalog(context_, holder);
   if (!has_more) has_more = co_await knows_forgotten_holder(context_, holder);
   if (!has_more && !was_written_off(context_.catalog.directory(), holder)) co_return;
