@@ -9,6 +9,8 @@ from __future__ import annotations
 import argparse
 import contextlib
 import functools
+import os
+import signal
 import subprocess
 import sys
 import time
@@ -79,6 +81,11 @@ def events(cluster: Cluster, tell: Callable[[str], None], holders: int) -> dict[
         gateway.restart()
         await_holders(holders)
 
+    def start_again() -> None:
+        os.kill(gateway.pid, signal.SIGTERM)
+        wait_for(lambda: not gateway.running, "it to stop")
+        start()
+
     def change(order: str, count: int) -> None:
         tell(order)
         await_holders(count)
@@ -119,6 +126,8 @@ def events(cluster: Cluster, tell: Callable[[str], None], holders: int) -> dict[
     return {
         "the gateway starts": start,
         "it checks every disk": await_audits,
+        "it is stopped, and starts again": start_again,
+        "it checks every disk again": await_audits,
         "nothing happens": lambda: None,
         "status, datasets, a token made and revoked": administer,
         "it plans frames of four timesteps": draw,

@@ -76,7 +76,8 @@ Puts deal_timestep(const TimestepKey& key, const std::vector<RegionSet>& sets, b
   std::vector<Fingerprint> fingerprints;
   Puts puts;
   for (uint32_t number = 0; number < page_count(kGeometry.block_count()); ++number) {
-    ReplicasPage page;
+    // With hashes and sums, or the director would have the holders read every block for them.
+    ReplicasPage page{.hashes = std::vector(kPageBlocks, VoxelHash{1}), .seams = {.blocks = kPageBlocks}};
     for (BlockId block = number * kPageBlocks; block < (number + 1) * kPageBlocks; ++block) {
       page.fingerprints.push_back(fingerprints.emplace_back(made_up_fingerprint(block)));
       page.replicas.push_back({deal(), deal(), deal()});

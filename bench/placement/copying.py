@@ -76,12 +76,12 @@ def share_uplinks(cluster: Cluster) -> None:
     subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
 
 
-def draw(cluster: Cluster, seconds: int = FRAMES_S) -> list[Json]:
+def draw(cluster: Cluster, seconds: int = FRAMES_S, *options: str) -> list[Json]:
     """The same requests each time."""
     log = cluster.dir / "requests.jsonl"
     traffic = "--users", 40, "--rate", 3, "--seconds", seconds, "--size", 512, "--seed", 1, "--holders-may-fail"
     checks = "--synth", "nova", "--pixels", 384, "--check-pixels", 48, "--log", log
-    cluster.run("bench", "--dataset", "nova", *traffic, *checks, check=False)
+    cluster.run("bench", "--dataset", "nova", *traffic, *options, *checks, check=False)
     return [request for request in map(json.loads, log.read_text().splitlines()) if request["settled"]]
 
 
@@ -90,7 +90,8 @@ def describe(requests: list[Json], until_s: float) -> str:
     early = [request for request in requests if request["sent_ms"] < 1000 * until_s]
     db = sorted(request["quality_db"] for request in early)
     refused = sum(request["outcome"] != "final" for request in early)
-    return f"mean {statistics.mean(db):.1f} dB, worst {db[0]:.1f} dB, {refused} of {len(early)} refused or late"
+    quality = f"mean {statistics.mean(db):.1f} dB, median {statistics.median(db):.1f} dB, worst {db[0]:.1f} dB"
+    return f"{quality}, {refused} of {len(early)} refused or late"
 
 
 def lose_site(has_shared_uplinks: bool, is_idle: bool, shape: int) -> None:

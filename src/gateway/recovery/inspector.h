@@ -28,7 +28,7 @@ class Inspector {
 
   Context& context_;
   std::map<HolderId, Inspection> running_;
-  SingleFlight<int> loading_;  // Or each page of the catalog that comes would wake every holder's inspection.
+  SingleFlight<int> loading_;     // Or each page of the catalog that comes would wake every holder's inspection.
   std::set<HolderId> to_report_;  // One transaction reports many.
 };
 
