@@ -93,10 +93,12 @@ void LinkModel::note_answer(HolderId holder, size_t bytes, Duration delay, Time 
   burst_.add(holder, bytes, delay > kShortDelay);
 }
 
+// A burst can queue and yet leave the link idle for most of its time. So the link is no narrower than the best one.
 void LinkModel::learn_from_burst(const Spell& burst, Time end) {
-  const double share = burst.carried(end) / peak();
-  if (burst.is_choked(kDelayedOfBurst) && share >= kLeastSustainedShare)
-    sustained_share_ = std::min(sustained_share_, share);
+  const double share = std::min(burst.carried(end) / peak(), 1.0);
+  best_burst_share_ = std::max(best_burst_share_, share);
+  const bool shows_limit = burst.is_choked(kDelayedOfBurst) && share >= kLeastSustainedShare;
+  sustained_share_ = shows_limit ? best_burst_share_ : std::max(sustained_share_, share);
 }
 
 // The link carries at least what came. If most of that had to queue, it carries no more.
@@ -115,6 +117,7 @@ void LinkModel::learn_from(const Spell& spell, Time end) {
 void LinkModel::recover(Duration elapsed) {
   const double recovery_s = kept_share_ < kLeastKeptShare ? kDeepRecoverySeconds : kRecoverySeconds;
   kept_share_ = std::min(kept_share_ * std::exp(to_seconds(elapsed) / recovery_s), 1.0);
+  best_burst_share_ *= std::exp(-to_seconds(elapsed) / kRecoverySeconds);
   sustained_share_ = std::min(sustained_share_ * std::exp(to_seconds(elapsed) / kSustainedRecoverySeconds), 1.0);
 }
 

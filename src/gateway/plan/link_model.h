@@ -69,6 +69,7 @@ class LinkModel {
   void learn_from_burst(const Spell& burst, Time end);
 
   double peak_ = 50e6, most_ = HUGE_VAL, kept_share_ = 1, sustained_share_ = 1, recent_bytes_per_s_ = 0;
+  double best_burst_share_ = 0;  // It fades.
   std::array<double, kPriorities> expected_{};
   Time heard_, answered_, choked_, filler_until_;
   int choked_spells_ = 0;    // In a row.

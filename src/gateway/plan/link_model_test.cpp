@@ -61,6 +61,13 @@ TEST_F(Link, AShortBurstThatQueuesBelowThePeakIsRememberedForMinutes) {
   EXPECT_EQ(link.bytes_per_s(), kPeak);
 }
 
+TEST_F(Link, ABurstThatLeavesItPartlyIdleDoesNotNarrowIt) {
+  receive(kPeak, 200ms, 200, 70ms);
+  now += 1s;
+  receive(0.5 * kPeak, 200ms, 200, 70ms);
+  EXPECT_NEAR(link.bytes_per_s(), LinkModel::kTrustedShare * kPeak, 0.01 * kPeak);
+}
+
 TEST_F(Link, OneHoldersOwnDelayIsNoQueue) {
   link.expect(Priority::patient, 60 * kPeak);
   receive(0.9 * kPeak, 400ms, 5, 0ms);
