@@ -19,6 +19,8 @@ void Correction::observe(double actual, double expected) {
   expected_ = kKeptPerObservation * expected_ + expected;
 }
 
+void Correction::follow(double change) { actual_ *= std::lerp(1, change, std::min(first_weight_ / expected_, 1.0)); }
+
 // Rays that lie further apart differ more, and those that will be enlarged are packed more finely.
 Rates first_rates() {
   Rates rates;
@@ -60,7 +62,12 @@ void RateBook::observe(Style style, RayGrid grid, Level finest, const Outcome& o
       const double weight = outcome.effort_expected * (&rate == &own ? 1 : kWeightOfOthers);
       if (weight > 0) rate.effort.observe(surprise * rate.effort.factor() * weight, weight);
     }
+    const double before = own.bytes_per_pixel.factor();
     own.bytes_per_pixel.observe(outcome.bytes, outcome.pixels);
+    const double change = own.bytes_per_pixel.factor() / before;
+    for (Rate& rate : std::views::join(rates)) {
+      if (&rate != &own) rate.bytes_per_pixel.follow(change);
+    }
   };
   teach(*by_kind_[style >> kStyleKindShift]);
   if (const std::shared_ptr<Rates>& own = find(style); own != by_kind_[style >> kStyleKindShift]) teach(*own);

@@ -14,12 +14,15 @@ namespace dlvr {
 // A ratio of what happened to what was expected.
 class Correction {
  public:
-  Correction(double first_guess, double weight) : actual_(first_guess * weight), expected_(weight) {}
+  Correction(double first_guess, double weight)
+      : first_weight_(weight), actual_(first_guess * weight), expected_(weight) {}
   void observe(double actual, double expected);
+  // A related ratio has changed by this factor. This one follows as far as it is still a guess.
+  void follow(double change);
   double factor() const { return actual_ / expected_; }
 
  private:
-  double actual_, expected_;
+  double first_weight_, actual_, expected_;
 };
 
 // For tasks with the same grid and finest level.

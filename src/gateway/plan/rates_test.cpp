@@ -43,6 +43,12 @@ TEST(RateBook, AStyleThatFollowsACostlyOneLearnsItsFinestLevelFromTheOthers) {
   EXPECT_LT((*book.of(2))[0][0].effort.factor(), 10);
 }
 
+TEST(RateBook, AStylesBytesAtOneGridTellOfThoseAtAnother) {
+  RateBook book;
+  teach(book, 1, 0.23);
+  EXPECT_NEAR((*book.of(1))[4][1].bytes_per_pixel.factor() / first_rates()[4][1].bytes_per_pixel.factor(), 0.1, 0.02);
+}
+
 TEST(RateBook, ForgetsTheStylesThatHaveLongestGoneUnused) {
   RateBook book;
   teach(book, 1, 0.5);
