@@ -80,8 +80,8 @@ void Prices::follow(const Seconds& backlog, Duration elapsed, const Tuning& tuni
   contended_s_ -= to_seconds(elapsed);
   for (int resource = 0; resource < kResources; ++resource) {
     const double target = tuning.target * kTolerance[resource] * (resource < kGatewayLink ? 1 : 2.0 / 3);
-    // Each gateway has a few frames of its own, whose backlog swings too widely for the price to wait.
-    const double gain = tuning.gain * (resource < kGatewayLink ? 1 : 1.5);
+    // A gateway's own backlog is that of a pass or two. The next frames would still pay for it when it had gone.
+    const double gain = tuning.gain * (resource < kGatewayLink ? 1 : 0.25);
     const double excess = is_contended() ? std::min(backlog[resource] / target - 1, kMostExcess) : -kMostExcess;
     log_prices_[resource] =
         std::clamp(log_prices_[resource] + gain * excess * to_seconds(elapsed), 0.0, kHighestLogPrice);

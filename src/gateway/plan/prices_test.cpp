@@ -57,6 +57,13 @@ TEST(Prices, RiseOnceForACrowdBeforeItHasMadeABacklog) {
   EXPECT_EQ(after(30, 20), after(30, 1));
 }
 
+TEST(Prices, OneLargePassLeavesTheLinkCheapForTheNextFrames) {
+  Prices prices;
+  prices.note_arrival({0.1});
+  for (int step = 20; step > 0; --step) prices.follow({0, 0, 0.05 * step}, 50ms, kTuning);
+  EXPECT_LT(prices.log_price(kGatewayLink), 3);
+}
+
 TEST(Prices, RiseWithWorkThatIsHandedBackThoughNoneWaits) {
   Prices prices;
   prices.note_arrival({0.1});
