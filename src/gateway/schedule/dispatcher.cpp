@@ -14,6 +14,9 @@ constexpr double kMostBias = 8;
 constexpr size_t kMostSought = 512;
 // A second try ends a pass sooner only when little else of it is out.
 constexpr double kTailShare = 0.2;
+// On a busy fleet most work is overdue, and second tries would make the rest later still. So the dearer holders are,
+// the longer it is waited for, unless its holder has fallen silent or slowed down by this factor.
+constexpr double kPatiencePerLogPrice = 0.2, kSlowedBy = 3;
 // Of a frame's time. Work that is not urgent may be overdue for so much longer.
 constexpr double kSlackShare = 0.15;
 // A distant holder's receipt is due only just before the last moment for a refusal.
@@ -101,6 +104,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     attempts_.back().from_parts = task.from_parts;
     attempts_.back().has_lost_colours = !task.region && has_lost_colours(drawing.estimate.piece);
     attempts_.back().booked_s = share.seconds;
+    attempts_.back().speed = fleet_.holders()[share.by.holder].speed;
     for (const Lender& lender : task.lenders) {
       if (lender.of_colours) attempts_.back().colour_lenders.push_back(lender.id);
     }
@@ -188,6 +192,7 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(bool is_cheap, Time rescue, Tim
   const double patience =
       (1 + tuning.patience) *
       (is_cheap || (is_sketch_ && times_.is_hurried()) || tally_.effort_out <= kTailShare * tally_.effort ? 1 : 2);
+  const double dearth = times_.is_hurried() ? 1 : 1 + kPatiencePerLogPrice * fleet_.prices.log_price(kHolders);
   const auto slack =
       kSlackShare * (times_.finish - times_.arrived) + from_seconds(fleet_.link.backlog_s(Priority::normal, now));
   const auto is_overdue = [&](const Attempt& attempt) {
@@ -201,7 +206,8 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(bool is_cheap, Time rescue, Tim
     if (attempt.expected > times_.safe(attempt.sent) || (now >= rescue && attempt.expected <= rescue)) return true;
     const Duration anew = attempt.expected - attempt.sent;
     if (is_sketch_ && is_about_to_answer(holder, attempt.priority, anew, now)) return false;
-    return now - attempt.sent > patience * anew + (is_urgent ? 0 : 1) * slack;
+    const bool is_at_work = now < holder.last_heard + kMissedHeartbeat && kSlowedBy * holder.speed > attempt.speed;
+    return now - attempt.sent > (is_at_work ? dearth : 1) * patience * anew + (is_urgent ? 0 : 1) * slack;
   };
   std::vector<DrawingId> changed;
   tally_.overdue = {};

@@ -74,6 +74,7 @@ struct Attempt {
   bool from_parts = false;
   bool has_lost_colours = false;
   double booked_s = 0;  // On its holder's processor.
+  double speed = 0;     // Its holder's, when it was sent.
   std::vector<HolderId> colour_lenders;
 };
 

@@ -40,6 +40,23 @@ TEST_F(Duplicates, AnOverdueSketchIsLeftToHoldersThatReportThatTheyAreNearlyThro
   EXPECT_GT(hedged(), 0);
 }
 
+TEST_F(Duplicates, OverdueDetailIsLeftToItsHoldersWhileHoldersAreDearUnlessTheySlowDown) {
+  add_test_holders(scheduler.fleet(), 1e8);
+  request(1, 4000);
+  run_for(20ms, only_draw(is_of_sketch));
+  const double of_sketch = hedged();
+  ASSERT_FALSE(open_tasks().empty());
+  for (int step = 0; step < 10; ++step) {
+    raise_the_price();
+    for (HolderId id = 0; id < kTestHolders; ++id) scheduler.fleet().note_load(id, {}, now);
+    run_for(100ms, none_answers);
+  }
+  EXPECT_EQ(hedged(), of_sketch);
+  scheduler.fleet().note_load(open_tasks().front().holder, {.speed = 1e7}, now);
+  run_for(100ms, none_answers);
+  EXPECT_GT(hedged(), of_sketch);
+}
+
 TEST_F(Duplicates, APassThatIsMostlyDoneIsMendedHoweverMuchWasHandedBack) {
   request(1);
   run_for(20ms, only_draw(is_of_sketch));
