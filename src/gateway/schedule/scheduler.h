@@ -1,5 +1,5 @@
 // A gateway's frames, from request to ending. It does no I/O and reads no clock: events and the time come in, and its
-// host does what it asks. docs/internals/scheduling.md has the diagram of a frame's states.
+// host does what it asks. docs/internals/refusals.md has the diagram of a frame's states.
 #pragma once
 
 #include <deque>
@@ -150,7 +150,7 @@ class Scheduler {
   uint64_t last_id_ = 0;
   Time sampled_;
   Time speeds_known_from_;  // Finer passes wait for it, for up to a third of their frames' time.
-  Time abandoned_;  // When a user last left a frame that was under way.
+  Time abandoned_;          // When a user last left a frame that was under way.
 };
 
 }  // namespace dlvr
