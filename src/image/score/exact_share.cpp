@@ -21,9 +21,6 @@ constexpr std::array<double, kLevels> kLeastShareOfRange{1. / 8, 1. / 30, 1. / 1
 // The range of a block with a longer edge than this says less about its neighbours, by the square of their ratio.
 constexpr double kFittedBlockEdge = 32;
 
-// A tube's width, twice: the rays of a block that it passes meet it more often than its area says.
-constexpr double kRadiiOfTubes = 4;
-
 // Sensitivity::change_between neighbours at level 0, on average over the band in which it is greatest.
 double mean_change(const Summary& summary, const SensitivityTable& table) {
   const auto edges = band_edges(summary);
@@ -49,7 +46,7 @@ ExactShares::ExactShares(const Geometry& geometry, const View& view, const Sensi
   for (Level level = 0; level < kLevels; ++level) {
     const IndexBox scene = geometry.cell_around({}, scene_edge(geometry.block, level));
     spans_[level] = span_of(geometry, geometry.voxels_of(scene, level, kBorder), level);
-    tube_shares_[level] = std::min(kRadiiOfTubes * rule_.tube_radius(spans_[level]) / block_length(geometry), 1.0);
+    tube_shares_[level] = std::pow(std::min(2 * rule_.tube_radius(spans_[level]) / block_length(geometry), 1.0), 2);
   }
 }
 

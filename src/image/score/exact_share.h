@@ -24,7 +24,7 @@ class ExactShares {
   RoundingRule rule_;
   double weight_of_range_;
   std::array<double, kLevels> spans_{};  // As RoundingRule::at takes them.
-  Float4 tube_shares_{};                 // By level: of the rays in a block that a tube passes, those that meet it.
+  Float4 tube_shares_{};                 // By level: how much of a block lies in a tube that passes it.
 };
 
 }  // namespace dlvr
