@@ -138,7 +138,8 @@ class BlockJudge {
   }
 
   // Along a ray an error lasts for as long as the value stays within one step. Those of a band that is many steps wide
-  // are noise, and those of a narrower one add up.
+  // are noise, and those of a narrower one add up. A ray that passes whole steps in a smooth field is rounded up as
+  // much as down, so only the steps in which it turns back count.
   void add(const Band& band, float value, BitErrors& errors, std::array<Float4, kSections>& biases) const {
     const double width = band.high - band.low, share = band.share / kValuesPerBand;
     const double passed = passed_in(band);
@@ -148,8 +149,8 @@ class BlockJudge {
       const Float4 change =
           std::abs(moved) < passed / 2 ? static_cast<float>(moved / passed) * rise : light(rounded) - exact;
       const double step = step_at(std::abs(value), kSectionBits[n]), alike = step / (step + width);
-      errors[n] +=
-          kWeightOfNoise * share * squared(band.dimming * change) * (band.run * alike + kLeastRunVoxels / block_edge_);
+      const double run = band.run * alike * alike + passed / (passed + step) * kLeastRunVoxels / block_edge_;
+      errors[n] += kWeightOfNoise * share * squared(band.dimming * change) * run;
       // Rays go far through a clear medium, whatever else the block holds.
       biases[n] += static_cast<float>(share * alike * alike) * (exact[3] == 0 ? 1 : band.dimming) * change;
     }
