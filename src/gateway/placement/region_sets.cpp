@@ -11,6 +11,8 @@ namespace dlvr {
 namespace {
 
 constexpr int kMaxRegionCopies = 1000, kMaxPartCopies = 10;
+// A volume with fewer voxels is drawn so soon that its finest regions' few holders can serve all levels.
+constexpr int64_t kVoxelsWorthMoreCopies = 1 << 25;
 
 // Calls `visit` with each aligned cube of `edge` blocks.
 template <class Visit>
@@ -57,7 +59,8 @@ std::vector<RegionSet> region_sets(const Geometry& geometry, const RegionCopies&
   for (Level finest = 1; finest < kLevels; ++finest) {
     const int edge = region_edge(geometry.block, finest);
     const IndexBox first = geometry.cell_around({0, 0, 0}, edge);
-    if (wanted[finest] == 0 || first == below) continue;
+    const bool is_small = geometry.voxels_of(first).count() < kVoxelsWorthMoreCopies;
+    if (wanted[finest] == 0 || (first == below && is_small)) continue;
     below = first;
     RegionSet& set = sets.emplace_back(RegionSet{.finest = finest, .copies = wanted[finest]});
     for_each_cell(geometry, edge, [&](const IndexBox& blocks) {

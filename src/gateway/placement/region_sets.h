@@ -27,7 +27,7 @@ struct RegionSet {
   uint64_t bytes = 0;  // Of one copy of them all, as if nothing were compressed.
 };
 
-// Coarsest first. Leaves out a set whose regions would be no larger than those of the one below, and lowers the
+// Coarsest first. Leaves out a set whose regions would be small, and no larger than those of the one below. Lowers the
 // counts, finest set first, until they fit the allowance. Bundles come last, and have an allowance of their own.
 std::vector<RegionSet> region_sets(const Geometry& geometry, const RegionCopies& wanted);
 

@@ -26,6 +26,8 @@ TEST(RegionSets, FollowTheGrid) {
   EXPECT_THAT(outline({{1024, 1024, 1024}, 32}), ElementsAre(Row{3, 40, 8}, Row{2, 10, 64}, Row{1, 4, 512}));
   EXPECT_THAT(outline({{8192, 8192, 8192}, 256}), ElementsAre(Row{3, 40, 64}, Row{2, 10, 512}, Row{1, 4, 4096}));
   EXPECT_THAT(outline({{128, 128, 128}, 32}), ElementsAre(Row{1, 4, 1}));
+  // One region has all of it, and its four holders alone would draw every sketch.
+  EXPECT_THAT(outline({{512, 512, 512}, 128}), ElementsAre(Row{3, 40, 1}, Row{2, 10, 1}, Row{1, 4, 1}));
   EXPECT_THAT(outline({{30, 20, 10}, 32}), IsEmpty());
   EXPECT_THAT(outline({{1024, 1024, 1024}, 32}, {}), IsEmpty());
 }
