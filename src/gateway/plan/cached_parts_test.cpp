@@ -1,7 +1,7 @@
 // How a plan uses the cache of parts.
 #include <gmock/gmock.h>
 
-#include "gateway/plan/cover.h"
+#include "gateway/plan/planner.h"
 #include "gateway/plan/test_fleet.h"
 
 namespace dlvr {
@@ -22,7 +22,7 @@ class CachedPartsTest : public testing::Test {
   }
 
   static Ranking eight_parts() {
-    Ranking ranking(8, {.effort = {4e6, 2e6, 1e6, 5e5}, .pixels = 1000, .end_stripe = 64});
+    Ranking ranking(8, {.error = {0, 100, 200, 300}, .effort = {4e6, 2e6, 1e6, 5e5}, .pixels = 1000, .end_stripe = 64});
     for (Part part = 0; part < 8; ++part) ranking[part].part = part;
     return ranking;
   }
@@ -61,6 +61,18 @@ TEST_F(CachedPartsTest, FewerBitsBuyMoreHolders) {
     }
     EXPECT_LT(finish, 0.6 * at_home);
   }
+}
+
+TEST_F(CachedPartsTest, BitsThatHardlyShowAreGivenUpForThem) {
+  const auto bits_chosen = [&](double error_with_six, double price) {
+    const Planner planner(view, timestep, fleet, {}, BitOptions(BitErrors{50, error_with_six}));
+    const Tariff tariff{.price = {price}, .room = {9, 9, 9, 9}};
+    const PassTerms terms{Priority::normal, kTestStart, kTestStart + 3s, kTestStart + 4s};
+    return planner.plan_better(2400, tariff, 0, 0, terms)->cuts.bits;
+  };
+  EXPECT_EQ(bits_chosen(1, 0.1), 6);
+  EXPECT_EQ(bits_chosen(10, 0.1), 9);
+  EXPECT_EQ(bits_chosen(1, 0), kEveryBit);
 }
 
 TEST_F(CachedPartsTest, ALightBlockStaysWholeUnlessItsHoldersHaveAQueue) {

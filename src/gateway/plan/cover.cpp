@@ -88,6 +88,9 @@ PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms) {
       plan.ordering += from_seconds(assigner.seconds_to_send_style(sharing));
       assigner.book(sharing, terms.now);
     }
+    plan.lacks_cached_parts |= cuts.bits < kEveryBit && to_seconds(sharing.finish - terms.now) > longest_s &&
+                               !assigner.has_cached_parts(estimate.piece, cuts.bits) &&
+                               assigner.has_cached_parts(estimate.piece, kSectionBits.front());
     plan.finish = std::max(plan.finish, sharing.finish);
     for (int resource = 0; resource < kResources; ++resource) plan.demand[resource] += sharing.demand[resource];
     plan.bytes += assigner.bytes(estimate);

@@ -27,7 +27,8 @@ struct PassPlan {
   Time finish;
   Seconds demand{};
   double bytes = 0;
-  Duration ordering{};  // Until its orders have left the gateway. Its other times allow for that.
+  Duration ordering{};              // Until its orders have left the gateway. Its other times allow for that.
+  bool lacks_cached_parts = false;  // A piece takes long, and fewer bits would give it more holders.
 
   int trials = 0;  // For the log.
 };

@@ -150,7 +150,9 @@ std::optional<PassPlan> Planner::plan_better(double error, const Tariff& tariff,
         trial, grid, choice.cuts.bits, fmt::join(choice.cuts.ends, " "), ranked_view_.ranking().size(), choice.error,
         fmt::join(plan.demand, " "), fmt::join(choice.demand, " "), fmt::join(tariff.price, " "),
         std::ranges::count_if(plan.assignments, &Assignment::risky), late ? int64_t{*late} : -1);
-    if (const std::optional<int> fewer = late ? bits_.to_save_time(choice) : std::nullopt) {
+    // A long piece that only three holders have is lost far more often than its last bits are seen.
+    const bool is_slow = late || (plan.lacks_cached_parts && tariff.price[kHolders] > 0);
+    if (const std::optional<int> fewer = is_slow ? bits_.to_save_time(choice) : std::nullopt) {
       terms.most_bits = *fewer;
       choice = choose(terms);
       --trial;  // It has told nothing of the levels.
