@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "common/volume/effort.h"
 #include "image/render/colouring.h"
@@ -32,6 +33,7 @@ class BlockTracer {
         box_(block),
         sampler_(stage, block),
         step_(sampler_.step()),
+        leg_(block.occupancy ? step_ * (1 << block.occupancy->cells.shift) : 0),
         latest_(stage.time_before() + 2 * stage.longest_time()),
         depth_per_time_(optics.sensitivities.depth_per_length() * stage.step_length) {}
 
@@ -45,8 +47,21 @@ class BlockTracer {
   void trace(const Ray& ray, const RaySpan& inside, MayGoOn may_go_on, RayLight& light, Work& work) const {
     Sample front = sample_at(ray, inside.from, {});
     double end = std::floor(inside.from / step_) * step_, cut = sampler_.next_cut(ray, inside.from, inside.to);
+    // It goes leg by leg, and passes over those that lie in clear cells.
+    double looked_to = box_.occupancy ? inside.from : inside.to;
+    Index3 cell = box_.occupancy ? cell_at(ray, inside.from) : Index3{};
+    bool has_front = true;
     for (double from = inside.from; from < inside.to && light.transmittance > kLeastTransmittance;) {
       if (!may_go_on()) return;
+      if (from >= looked_to) {
+        looked_to = std::min((std::floor(from / leg_) + 1) * leg_, inside.to);
+        const Index3 first = std::exchange(cell, cell_at(ray, looked_to));
+        if (looked_to > from && !box_.occupancy->tints_between(first, cell)) {
+          end = from = looked_to, has_front = false;
+          continue;
+        }
+      }
+      if (!std::exchange(has_front, true)) front = sample_at(ray, from, front), ++work.exact_steps;
       if (end <= from) end += step_;
       if (cut <= from) cut = sampler_.next_cut(ray, from, inside.to);
       const double to = end > from ? std::min(end, cut) : inside.to;  // Past 2^53, doubles count no steps.
@@ -61,6 +76,17 @@ class BlockTracer {
   }
 
  private:
+  Index3 cell_at(const Ray& ray, double time) const {
+    const Cells& cells = box_.occupancy->cells;
+    const Vec3 place = sampler_.place_of(sampler_.position_of(ray, time));
+    Index3 cell{};
+    for (int axis = 0; axis < 3; ++axis) {
+      const double voxel = std::clamp(place[axis], 0.0, box_.brick->voxels.box.size(axis) - 2.0);
+      cell[axis] = (static_cast<int>(voxel) + cells.lead[axis]) >> cells.shift;
+    }
+    return cell;
+  }
+
   Sample sample_at(const Ray& ray, double time, const Sample& before) const {
     const double value = sampler_.value_at(ray, time);
     return {value, std::isnan(value) ? before.next : curve_.next_point(value, before.next)};
@@ -80,7 +106,7 @@ class BlockTracer {
   const Curve& curve_;
   const BoxToDraw& box_;
   BoxSampler sampler_;
-  double step_, latest_, depth_per_time_;
+  double step_, leg_, latest_, depth_per_time_;
 };
 
 }  // namespace

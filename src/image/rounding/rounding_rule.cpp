@@ -161,13 +161,14 @@ RoundingRule::Clearance RoundingRule::clearance_of_cut(const Box& block) const {
 }
 
 RoundingRule::Leeway RoundingRule::leeway_in(const Index3& block) const {
-  Leeway leeway{.on_faces = kFarFromPlanes, .on_cut = kNoPlanes};
+  Leeway leeway{.on_faces = kFarFromPlanes, .on_cut = kNoPlanes, .of_eye = kFarFromPlanes};
   if (!cut_.empty()) leeway.on_cut = clearance_of_cut(geometry_.bounds_of(IndexBox::of(block)));
   Vec3 gaps{};  // Between the eye and the block.
   for (int axis = 0; axis < 3; ++axis) {
     const double edge = geometry_.block * geometry_.spacing[axis];
     const double low = geometry_.origin[axis] + block[axis] * edge, high = low + edge;
     gaps[axis] = std::max({low - eye_[axis], eye_[axis] - high, 0.0});
+    if (gaps[axis] == 0) narrow(leeway.of_eye, at_eye_[axis]);
     if (low <= drawn_.min[axis]) narrow(leeway.on_faces, on_low_face_[axis]);
     if (high >= drawn_.max[axis]) narrow(leeway.on_faces, on_high_face_[axis]);
   }
@@ -218,8 +219,7 @@ Rounding RoundingRule::at(const Leeway& leeway, Level level, double span) const 
   const bool is_magnified = !(leeway.sideways + (tilts_ ? 0 : 4 * nudge_ * block_edge) >= slip);
   const bool is_scattered = keeps_off_planes && !is_magnified;
   // From an eye beside a plane, rays run along it through many blocks, and all of those must put them on one side.
-  const bool rays_skim_plane = std::ranges::any_of(
-      at_eye_, [&](const Clearance& eye) { return eye[level] < (kPinReachSlips + 1) * slip / voxel; });
+  const bool rays_skim_plane = leeway.of_eye[level] < (kPinReachSlips + 1) * slip / voxel;
   const bool hides = is_scattered && !rays_skim_plane && (tilts_ || moves_across_planes);
   const double sample_error =
       is_scattered ? kScatteredInterpolation * kInterpolationError + (hides ? 0 : kScatteredSlip * slip / voxel)

@@ -63,6 +63,7 @@ class RoundingRule {
     Clearance on_axis{};     // and those of a ray along that axis stay in their planes.
     Clearance from_steps{};  // Of a few planes from the ends of that ray's steps, counted in steps.
     Clearance on_cut{};      // Of the samples on a cut's faces, which are not pinned.
+    Clearance of_eye{};      // From the planes that pass both it and the block.
   };
   Leeway leeway_in(const Index3& block) const;
   // Under perspective, a hundredth of a pixel takes samples across their planes, but for those in three tubes around

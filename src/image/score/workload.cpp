@@ -21,6 +21,7 @@ constexpr float kLeastReachVoxels = 0.2f;    // From a tinted value to a step th
 // apart.
 constexpr float kNarrowBeamRange = 0.16f, kWideBeamRange = 0.72f;
 constexpr float kLeastPiecesPerStep = 1.15f;
+constexpr float kCostOfSkipping = 0.2f;  // A clear step in double precision, against one that is sampled.
 
 // Level 0 is drawn in cubes of this many blocks a side, each from its own brick. The others are drawn from regions,
 // where a ray goes through many blocks in one go, unless blocks that are left out come between.
@@ -164,7 +165,9 @@ std::array<float, kLevels> predict_effort(const Footprint& footprint, const Full
   const Float4 exact_steps = std::max(footprint.path, 1.0f) * steps_by_level + footprint.rays;
   const Float4 with_opacity = (fullness.of_volume + cells) / 2;
   const Float4 exact = float{kEffortPerExactCrossing} * footprint.rays +
-                       (float{kEffortPerExactStep} + float{kEffortPerExactMean} * with_opacity) * exact_steps;
+                       (float{kEffortPerExactStep} * (kCostOfSkipping + (1 - kCostOfSkipping) * sampled) +
+                        float{kEffortPerExactMean} * with_opacity) *
+                           exact_steps;
   // Absurdly flat cells overflow. They are drawn in double precision, so a NaN there stands for a vast effort.
   const Float4 vast = Float4{} + 1e30f;
   const Float4 mixed = (1 - exact_share) * smaller(larger(total, Float4{}), vast) + exact_share * smaller(exact, vast);
