@@ -77,11 +77,19 @@ void replace_process(const CommandLine& command) {
   throw cannot_run(command.front(), std::strerror(errno));
 }
 
+// close_range() can do this only from Linux 5.11 on, and lent machines may be older.
+void close_files_at_exec() {
+  for (const auto& file : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(file.path().filename());
+    if (descriptor > STDERR_FILENO) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  }
+}
+
 void restart_process() {
   CommandLine command;
   std::ifstream words("/proc/self/cmdline");
   for (std::string word; std::getline(words, word, '\0');) command.push_back(word);
-  close_range(STDERR_FILENO + 1, ~0u, CLOSE_RANGE_CLOEXEC);
+  close_files_at_exec();
   execv("/proc/self/exe", to_argv(command).data());
   throw cannot_run("this program again", std::strerror(errno));
 }

@@ -19,6 +19,9 @@ pid_t start_detached(const CommandLine& command, const std::filesystem::path& lo
 // Becomes that program. Throws a Fault if it cannot.
 [[noreturn]] void replace_process(const CommandLine& command);
 
+// Leaves only the standard streams open at the next exec.
+void close_files_at_exec();
+
 // Begins this program anew, with the same arguments and process id, and only its standard streams open.
 [[noreturn]] void restart_process();
 

@@ -9,6 +9,7 @@
 #include "common/base/fault.h"
 #include "common/base/priority.h"
 #include "common/net/address.h"
+#include "common/node/child.h"
 #include "common/node/process.h"
 
 namespace dlvr {
@@ -30,6 +31,7 @@ LimitEnforcer::LimitEnforcer(std::filesystem::path config_file, const std::funct
       limits_(OwnerLimits::load(config_file_)) {
   sched_getaffinity(0, sizeof all_cores_, &all_cores_);
   limits_.apply_to(config_);
+  limits_.place(config_, config_file_);
   if (const std::time_t now = std::time(nullptr); !limits_.allow_work_at(now)) {
     become_node(config_);
     spdlog::info("{}", limits_.reason_to_rest(now));
@@ -78,7 +80,7 @@ void LimitEnforcer::keep_to_cores(int64_t count) const {
 
 void LimitEnforcer::start_again() const {
   sched_setaffinity(0, sizeof all_cores_, &all_cores_);
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  close_files_at_exec();
   execlp(program_invocation_name, program_invocation_name, "holder", "--config", config_file_.c_str(), nullptr);
   spdlog::critical("could not start again: {}", std::generic_category().message(errno));
   std::_Exit(1);

@@ -67,6 +67,7 @@ void for_each_limit(Limits& limits, Visit visit) {
   visit("hours", limits.hours);
   visit("part_time", limits.part_time);
   visit("paused_until", limits.paused_until);
+  visit("data_dir", limits.data_dir);
 }
 
 fs::path file_beside(fs::path config_file) { return config_file.replace_extension(".limits"); }
@@ -154,6 +155,12 @@ void OwnerLimits::apply_to(NodeConfig& config) const {
   if (!bandwidth.empty())
     lower(holder.link_mbit, amount(bandwidth, kRates, 1, "bandwidth must be 1Mbit or more, such as 50Mbit or 1Gbit"));
   holder.part_time = holder.part_time || part_time || !hours.empty();
+}
+
+void OwnerLimits::place(NodeConfig& config, const fs::path& config_file) const {
+  if (data_dir.empty()) return;
+  config.data_dir = data_dir;
+  config.pid_file = fs::absolute(config_file).replace_extension(".pid");
 }
 
 int64_t parse_pause_s(const std::string& text) {

@@ -20,6 +20,7 @@ struct OwnerLimits {
   std::string cores, memory, disk, bandwidth, hours;
   bool part_time = false;
   std::time_t paused_until = 0;  // kForever for a pause with no end.
+  std::string data_dir;          // From `dlvr join`. Empty for the config's own.
 
   // No file means no limits. Throws a Fault for a bad one.
   static OwnerLimits load(const std::filesystem::path& config_file);
@@ -33,6 +34,8 @@ struct OwnerLimits {
   int64_t most_cores() const;
   // Lowers the config's own limits, and never raises one.
   void apply_to(NodeConfig& config) const;
+  // Gives the config the owner's data_dir, if there is one, and then a pid_file beside itself.
+  void place(NodeConfig& config, const std::filesystem::path& config_file) const;
 
   bool operator==(const OwnerLimits&) const = default;
 
