@@ -53,6 +53,7 @@ std::vector<Summary> some_pages_of_summaries(bool noise) {
 
 BlockChange made_up_block(BlockId block, const Summary& summary, std::mt19937_64& random) {
   BlockChange change{.block = block, .fingerprint = random(), .fence_round = UINT64_MAX, .summary = summary};
+  std::ranges::generate(change.hash, std::ref(random));
   const uint64_t first_group = random();
   for (int place = 0; place < kCopies; ++place) {
     change.replicas[place] = random() % (kHolders / kGroups) * kGroups + (first_group + place) % kGroups;
