@@ -10,6 +10,7 @@ cluster.
 from __future__ import annotations
 
 import argparse
+import itertools
 import resource
 import subprocess
 import sys
@@ -26,6 +27,7 @@ import dlvr
 from harness import DLVR, Cluster, temporary_cluster
 
 ROUNDS, COPIES, SIDE = 3, 3, 1024
+SHELLS, CUTS = 16, 8
 DENSITY = "gas", "density"
 
 READ_WITH_YT = """
@@ -102,6 +104,28 @@ def compare_loading(cluster: Cluster, name: str, files: list[Path], arrays: list
         )
 
 
+def masses_of_shells(cells: Any, centre: Any, edges: Any) -> tuple[Any, Any]:
+    """By the cells' centres, as yt counts, and nearly exactly: with each cell that an edge may meet cut in CUTS³."""
+    places = np.array([cells["index", axis].d for axis in "xyz"]).T - centre
+    widths = np.array([cells["index", "d" + axis].d for axis in "xyz"]).T
+    mass, radius, reach = cells["gas", "mass"].d, np.linalg.norm(places, axis=1), np.linalg.norm(widths, axis=1) / 2
+    is_met = np.searchsorted(edges, radius - reach) != np.searchsorted(edges, radius + reach)
+    exact = np.histogram(radius[~is_met], edges, weights=mass[~is_met])[0]
+    places, widths, shares = places[is_met], widths[is_met], mass[is_met] / CUTS**3
+    for offset in itertools.product((np.arange(CUTS) + 0.5) / CUTS - 0.5, repeat=3):
+        shells = np.searchsorted(edges, np.linalg.norm(places + offset * widths, axis=1))
+        exact += np.bincount(shells, shares, len(edges) + 1)[1:-1]
+    return np.histogram(radius, edges, weights=mass)[0], exact
+
+
+def compare_shells(client: dlvr.Client, name: str, cells: Any) -> None:
+    centre, edges = cells.ds.domain_center.d, np.linspace(0, cells.ds.domain_width.d.min() / 2, SHELLS + 1)
+    ours, (theirs, exact) = client.profile(name, centre=centre, edges=edges).integral, masses_of_shells(cells, centre, edges)
+    pairs = {"dlvr from yt": ours - theirs, "dlvr from the exact": ours - exact, "yt from the exact": theirs - exact}
+    shares = (f"{what} {np.abs(gap).max() / exact.max():.0e}" for what, gap in pairs.items())
+    print("  shells' masses differ, as shares of the largest:", ", ".join(shares))
+
+
 def compare_answers(cluster: Cluster, name: str, path: Path, draws: bool) -> None:
     loading, _ = load(cluster, name, [path], ["density"])
     with dlvr.Client.local(cluster.dir) as client:
@@ -112,7 +136,7 @@ def compare_answers(cluster: Cluster, name: str, path: Path, draws: bool) -> Non
             theirs, _ = seconds_of(sys.executable, "-c", DRAW_WITH_YT, "density", path)
             print(f"  from the file to a picture: yt {theirs:.1f} s, dlvr {ours:.1f} s ({theirs / ours:.0f} times)")
         found = client.statistics(name)
-    cells = yt.load(path).all_data()
+        compare_shells(client, name, cells := yt.load(path).all_data())
     expected = cells["gas", "mass"].sum(), cells[DENSITY].min(), cells[DENSITY].max()
     pairs = zip(("mass", "least", "greatest"), (found.integral, found.min, found.max), expected, strict=True)
     print("  relative errors:", ", ".join(f"{what} {abs(a / float(b) - 1):.0e}" for what, a, b in pairs))
