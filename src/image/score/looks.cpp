@@ -74,8 +74,8 @@ Looks::Looks(const BlockTree& tree, std::span<const Summary> summaries, const Vi
     } else {
       add(summaries[id], palettes[leaf.tier], model);
     }
-    meet_neighbours(grid, leaf, shown.back());
   }
+  for (size_t n = 0; n < ids.size(); ++n) meet_neighbours(grid, tree.leaf(ids[n]), shown[n]);
   patchy.shrink_to_fit();
   branches.shrink_to_fit();
 }
@@ -122,17 +122,22 @@ void Looks::add(const Summary& summary, const Palette& palette, const ErrorModel
   }
 }
 
-// Those of its own tier across its low faces, which have lower ids.
+// Those of its own tier across its low faces, and the coarser ones across any face. So each pair meets once.
 void Looks::meet_neighbours(const IndexBox& grid, const TreeBox& leaf, Look& look) {
-  for (int axis = 0; axis < 3; ++axis) {
-    TreeBox below = leaf;
-    if (below.at[axis]-- == 0) continue;
-    Node node = roots[grid.offset(below.ancestor(0).at)];
+  const auto meet = [&](int axis, int way) {
+    TreeBox other = leaf;
+    other.at[axis] += way;
+    if (other.at[axis] < 0 || other.at[axis] >> leaf.tier >= grid.high[axis]) return;
+    Node node = roots[grid.offset(other.ancestor(0).at)];
     int tier = 0;
-    while (tier < leaf.tier && is_branch(node)) node = branch(node).children[below.ancestor(++tier).octant_number()];
-    if (tier < leaf.tier || node <= kClear) continue;
+    while (tier < leaf.tier && is_branch(node)) node = branch(node).children[other.ancestor(++tier).octant_number()];
+    if (node <= kClear || (tier == leaf.tier && way > 0)) return;
     look.errors.of_neighbours += shown[node].errors.light[1];
     shown[node].errors.of_neighbours += look.errors.light[1];
+  };
+  for (int axis = 0; axis < 3; ++axis) {
+    meet(axis, -1);
+    if (leaf.tier > 0 && leaf.at[axis] % 2) meet(axis, 1);
   }
 }
 

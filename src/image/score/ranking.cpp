@@ -96,6 +96,48 @@ struct Setting {
   float structure = 1;  // Of the part that the view meets, against the whole block's.
 };
 
+// The survey's rays meet most leaves of a mesh once or never, and one ray mostly finds a leaf all seen or all hidden.
+// So such a leaf borrows up to a ray's worth from those beside it in the list, which lie beside it in space.
+class SeenNearby {
+ public:
+  SeenNearby(std::span<const Listed> listed, const Survey& survey) : before_(1) {
+    before_.reserve(listed.size() + 1);
+    for (const Listed& block : listed) {
+      const SurveySums& own = survey.sums[block.sums];
+      Sums sums = before_.back();
+      if (own.seen_weight > 0) sums.rays += own.rays, sums.seen += own.rays * (own.seen_weight / own.weight);
+      before_.push_back(sums);
+    }
+  }
+
+  // The share that is seen of the block at this place in the list.
+  float at(size_t place) const {
+    const Sums own = around(place, 0);
+    const double borrowed_rays = std::max(1 - own.rays / kEnoughRays, 0.0);
+    Sums near;
+    for (size_t reach = kLeastReach; near.rays < kEnoughRays && reach < 4 * before_.size(); reach *= 4)
+      near = around(place, reach);
+    const double usual = near.rays > 0 ? near.seen / near.rays : 1;
+    return static_cast<float>(std::max((own.seen + borrowed_rays * usual) / (own.rays + borrowed_rays), 1e-12));
+  }
+
+ private:
+  static constexpr size_t kLeastReach = 8;
+  static constexpr double kEnoughRays = 8;
+
+  struct Sums {
+    double rays = 0, seen = 0;
+  };
+
+  Sums around(size_t place, size_t reach) const {
+    const Sums &low = before_[place - std::min(place, reach)],
+               &high = before_[std::min(place + reach + 1, before_.size() - 1)];
+    return {high.rays - low.rays, high.seen - low.seen};
+  }
+
+  std::vector<Sums> before_;
+};
+
 // The survey must have met the block.
 Setting setting_of(const SurveySums& surveyed, float expected_structure) {
   const float trust = surveyed.rays / (surveyed.rays + kRaysToPlaceErrors);
@@ -250,11 +292,13 @@ Ranking Ranker::rank(const View& asked, const std::stop_token& stop) const {
   blocks.reserve(listed.size());
   CutScenes cut_scenes;
   Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
+  const SeenNearby nearby(tree.is_uniform() ? std::span<Listed>() : std::span(listed), survey);
   for (const Listed& block : listed) {
     throw_if_stopped(stop);
     const TierCosts& costs = tiers[block.box.tier];
     if (const SurveySums& surveyed = survey.sums[block.sums]; surveyed.seen_weight > 0)
       setting = setting_of(surveyed, structure_of(block, *looks));
+    if (!tree.is_uniform()) setting.exposure = setting.structure * with_doubt(nearby.at(blocks.size()));
     blocks.push_back(assess(block, setting, *looks, survey, costs, state_->summaries[looks->ids[block.look]]));
     if (!view.cut.empty())
       add_effort_of_cut(tree, view.cut, block, costs.layout, blocks_deep, cut_scenes, blocks.back());
