@@ -120,7 +120,8 @@ def masses_of_shells(cells: Any, centre: Any, edges: Any) -> tuple[Any, Any]:
 
 def compare_shells(client: dlvr.Client, name: str, cells: Any) -> None:
     centre, edges = cells.ds.domain_center.d, np.linspace(0, cells.ds.domain_width.d.min() / 2, SHELLS + 1)
-    ours, (theirs, exact) = client.profile(name, centre=centre, edges=edges).integral, masses_of_shells(cells, centre, edges)
+    ours = client.profile(name, centre=centre, edges=edges).integral
+    theirs, exact = masses_of_shells(cells, centre, edges)
     pairs = {"dlvr from yt": ours - theirs, "dlvr from the exact": ours - exact, "yt from the exact": theirs - exact}
     shares = (f"{what} {np.abs(gap).max() / exact.max():.0e}" for what, gap in pairs.items())
     print("  shells' masses differ, as shares of the largest:", ", ".join(shares))

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import argparse
+import atexit
+import gc
 import json
 import math
 import re
@@ -243,6 +245,7 @@ def _ingest_meshes(client: Client, args: argparse.Namespace) -> Any:
     options |= {"extensive": args.extensive, "fill": args.fill or None, "compare_all": args.compare_all}
     if args.units and len(args.array or ()) > 1:
         options["units"] = args.units.split(",")
+    atexit.register(gc.freeze)  # Or Python would take a second to free yt's index, object by object.
     datasets = client.ingest(args.dataset, args.files, args.array or "", **options)
     return datasets[0] if len(datasets) == 1 else datasets
 
