@@ -227,17 +227,22 @@ inline void load_pairs(const float* const (&rows)[4], const int32_t* offsets, Pa
 #endif
 }
 
-// Each lane's half-word and the next. With AVX2, single loads take an eighth off the sampler's time.
+// Each lane's half-word and the next. On x86, single loads are faster than gathers.
 inline Ints load_words(const HalfWord* row, const int32_t* offsets) {
-#if HWY_TARGET == HWY_AVX2
+#if HWY_TARGET <= HWY_AVX2
   const auto word = [&](int lane) {
     int32_t both = 0;
     std::memcpy(&both, row + static_cast<uint32_t>(offsets[lane]), sizeof both);
-    return splat_int(both);
+    return _mm256_set1_epi32(both);
   };
-  const auto two = [&](int lane) { return hn::OddEven(word(lane + 1), word(lane)).raw; };
-  const auto four = [&](int lane) { return Ints{_mm256_blend_epi32(two(lane), two(lane + 2), 0xCC)}; };
-  return hn::ConcatUpperLower(kInts, four(4), four(0));
+  const auto two = [&](int lane) { return _mm256_blend_epi32(word(lane), word(lane + 1), 0xAA); };
+  const auto four = [&](int lane) { return _mm256_blend_epi32(two(lane), two(lane + 2), 0xCC); };
+  const auto eight = [&](int lane) { return _mm256_blend_epi32(four(lane), four(lane + 4), 0xF0); };
+#if HWY_TARGET == HWY_AVX2
+  return {eight(0)};
+#else
+  return {_mm512_inserti64x4(_mm512_castsi256_si512(eight(0)), eight(8), 1)};
+#endif
 #else
   return hn::GatherOffset(kInts, reinterpret_cast<const int32_t*>(row), hn::ShiftLeft<1>(load(offsets)));
 #endif
