@@ -38,6 +38,10 @@ float with_doubt(float seen) { return std::sqrt(seen * std::sqrt(seen)); }
 constexpr float kWeightOfLevel1 = 4;   // In the score, so that it counts about as much as level 2.
 constexpr float kLeastSaving = 0.05f;  // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
 
+// From this edge on, a block also gets this share of the view's mean error for its weight.
+constexpr int kSparselyProbedEdge = 128;
+constexpr double kMissedShare = 0.01;
+
 constexpr float kEffortPerDecodedVoxel = 1;
 
 // Scores fall by this share from the lowest id to the highest. That is too slight to matter, but shows in a manifest's
@@ -146,6 +150,31 @@ Setting setting_of(const SurveySums& surveyed, float expected_structure) {
           surveyed.heading / surveyed.path, errors_met};
 }
 
+// One order serves all three cuts.
+float score_of(const std::array<float, kLevels>& error, const RankedBlock& block, float effort_of_decoding,
+               float least_gain = 0) {
+  return bounded((error[2] + kWeightOfLevel1 * error[1] + least_gain) /
+                 (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0] + effort_of_decoding));
+}
+
+// Probes lie far apart in a large block, and miss its small features. So the blocks that seem to lose nothing, which
+// are the first to be coarsened, lose more than they seem to.
+void allow_for_missed_features(Ranking& blocks) {
+  double weight = 1e-30;
+  std::array<double, kLevels> errors{};
+  for (const RankedBlock& block : blocks) {
+    weight += block.weight;
+    for (Level level = 1; level < kLevels; ++level) errors[level] += block.error[level];
+  }
+  for (RankedBlock& block : blocks) {
+    std::array<float, kLevels> missed{};
+    for (Level level = 1; level < kLevels; ++level)
+      block.error[level] += missed[level] = static_cast<float>(kMissedShare * errors[level] * block.weight / weight);
+    block.missing_error += 2 * missed[kCoarsest];
+    block.score = bounded(block.score + score_of(missed, block, 0));
+  }
+}
+
 RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& looks, const Survey& survey,
                    const TierCosts& costs, const Summary& summary) {
   const auto& [layout, exact, effort_of_decoding] = costs;
@@ -185,10 +214,8 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
   block.first_stripe = footprint.rect.top / kStripeRows;
   block.end_stripe = footprint.rect.bottom / kStripeRows + 1;
 
-  // One order serves all three cuts. Blocks that lose nothing by coarsening go by their size.
-  const float gain = block.error[2] + kWeightOfLevel1 * block.error[1] + 1e-18f * std::sqrt(footprint.path);
-  block.score =
-      bounded(gain / (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0] + effort_of_decoding));
+  // Blocks that lose nothing by coarsening go by their size.
+  block.score = score_of(block.error, block, effort_of_decoding, 1e-18f * std::sqrt(footprint.path));
   return block;
 }
 
@@ -303,8 +330,9 @@ Ranking Ranker::rank(const View& asked, const std::stop_token& stop) const {
     if (!view.cut.empty())
       add_effort_of_cut(tree, view.cut, block, costs.layout, blocks_deep, cut_scenes, blocks.back());
     blocks.back().is_on_edge = listing.projection(block.box.tier).is_on_edge(block.box);
-    blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }
+  if (tree.is_uniform() && tree.geometry().block >= kSparselyProbedEdge) allow_for_missed_features(blocks);
+  for (size_t n = 0; n < blocks.size(); ++n) blocks[n].score *= 1 - kTilt * (n + 1) / blocks.size();
   return sorted_by_score(blocks);
 }
 

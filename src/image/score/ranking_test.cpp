@@ -335,5 +335,14 @@ TEST(Ranking, OneThatIsStoppedGivesNoListAndKeepsNothing) {
   EXPECT_THROW(ranker.rank(view, stop.get_token()), Fault);
 }
 
+TEST(Ranking, NoLargeBlockInFullViewIsThoughtToLoseNothing) {
+  const Geometry geometry{{384, 16, 16}, 128};
+  const auto summaries = summarize_field(geometry, [](int x, int y, int z) { return x < 100 ? ripples(x, y, z) : 1; });
+  const Ranking ranking = Ranker(geometry, summaries).rank(view_from({{192, -800, 8}}, {{192, 8, 8}}));
+  ASSERT_EQ(ranking.front().id, 0);
+  for (const RankedBlock& block : ranking)
+    EXPECT_GT(block.error[1] / block.weight, 1e-3 * ranking.front().error[1] / ranking.front().weight) << block.id;
+}
+
 }  // namespace
 }  // namespace dlvr
