@@ -88,3 +88,4 @@ forty threads of one Python process answer the probe so slowly that the link is 
 ## Beside the cache of parts
 
 Borrowing was [measured again](cache-of-parts.md#does-borrowing-still-earn-its-place) once large blocks had their parts on other holders, and was kept.
+Large blocks [now hardly use it](cache-of-parts.md#borrowing-once-more).

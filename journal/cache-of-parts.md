@@ -78,7 +78,7 @@ With blocks of 32³ on 72 holders and 98 frames, it gave 42.8 and 42.0 dB, again
 
 ## Not done
 
-Refined datasets have no bundles, though bundles go by leaf ids and would suit them. The simulator has none either. Nothing was run with cold disks or on more than 48 holders.
+Refined datasets have no bundles, though bundles go by leaf ids and would suit them. Nothing was run with cold disks or on more than 48 holders.
 The planner learns that fewer bits buy more holders only by trying a plan and finding it late, so a plan that just fits with every bit stays on three holders.
 
 ## In turn against 0.5.0
@@ -94,4 +94,57 @@ The whole workload of close views ran on a machine of its own, straight after lo
 | 20523 | `1649f911` | 21.1 / 39.8 | 15.4% | 115 | 163 |
 | | `459b65a5` | 35.5 / 48 | none | 93 | 1 |
 
-The median meets its goal of 47 dB in two runs, and the headline misses 40 in all three. A few very poor frames now decide it. We have not yet looked at which they are, or at whether the cache was whole when the runs began.
+The median meets its goal of 47 dB in two runs, and the headline misses 40 in all three. A few very poor frames decided it, and the next section says why.
+
+## Why the cache was not enough
+
+The cache was whole when the first frame was asked for, in two loads of two. We had suspected it, and views with more bits than it has, but neither mattered. The holders' timing lines showed three causes.
+
+**The parts' holders were hardly asked.** A block was split only if its own work would take its three holders over a fifth of the time. Most central blocks take less, so every view of the supernova queued at the same few holders.
+A block waited there for a second, was handed back whole, and went to the two others, which were as busy. The price follows the busiest holders, so it rose to e¹⁵, and frames were planned for 28 dB on a fleet that was half idle.
+Now the wait counts too, for a piece that has cached parts. They take about 30% of the effort that is ordered.
+
+**One forecast spoilt the next.** A view that seemed to need doubles took an eighth of its forecast. Its user's next turn inherited that factor, needed no doubles, and took six times its forecast. It had 17.0 dB in both runs of that seed.
+A turned view now inherits only a factor above 1. Too high a forecast costs a few rays, and too low a one costs the main block.
+
+**Keeping bricks decoded stalled holders.** It took 21 to 44 of the holders' 120 to 157 core-seconds, far more than decoding alone can explain, and saved about 6 of decoding. It ran only while a holder was idle, but one step took up to 0.4 s of processor time, which is 2 s on that holder.
+Rounded bricks of 2 MB or more are no longer kept, except for sketches. That leaves 8 to 14 core-seconds of it, and the largest holder has 710 to 840 MB in place of 850 to 1,300.
+
+Each row is one run of the whole workload, with two timesteps, on eight cores of an AMD EPYC with AVX-512. The first came straight after loading, and the others restarted that cluster, so all have the same holders' speeds.
+Other work kept the host's other cores busy, by amounts that varied. No promise was broken.
+
+| seed | change | headline, dB | frames under 40 and 45 dB, of 240 |
+|---|---|---|---|
+| 31002 | none (`c80aad92`) | 31.8 | 19, 55 |
+| | the wait counts, and no low factor is inherited | 39.9 | 5, 24 |
+| | that, and no half-words are kept | 40.6 | 4, 23 |
+| | that, with a third of the grain and of an order's cost | 41.2 | 4, 10 |
+| 31003 | the first two cures and the [narrower rule for doubles](other-fields.md), on a very busy host | 33.6 | 12, 34 |
+| | that with `surge:200`, on a calmer host | 45.5 | 0, 3 |
+| | all three cures | **44.8** | 1, 3 |
+| 31004 | all three, with `--memory` of 500 MB and 1 GB | **45.4** | 0, 2 |
+| 31005 | all three | **44.6** | 0, 5 |
+| | with `surge:200` | 45.0 | 0, 5 |
+| | without borrowing | 43.6 | 0, 8 |
+
+Every median was 48 dB. In the run of 33.6 dB, the worst frame lost its pieces on stalled holders, which is how we found the third cause. **So the host's load moves the headline by more than the third cure does**, and that cure's own gain is within the noise.
+The first two were not run apart on a real cluster. The simulator, which now has the cache, gives these means of four seeds:
+
+| in the simulator | headline, dB | messages a frame |
+|---|---|---|
+| no cache | 37.5 | 79 |
+| the cache | 38.6 | 84 |
+| pieces of at most 8% of the time, not 20% | 39.0 | 96 |
+| split if it would end after 0.5 s; 0.25 s (about the rule that we took); 0.1 s | 39.8; 39.6; 39.6 | 102; 119; 139 |
+| 0.25 s, with the smaller grain | 39.6 | 144 |
+| that, with `surge:100` | 40.5 | 145 |
+
+It loses next to no pieces, so it shows 1 dB of a gain that was 8. The smaller grain and the lower surge were not taken: each gained about half a decibel here, and both were set for crowds, which we did not run.
+
+Two more results came of these runs. Holders with `--memory 500MB` peaked at 163 MB, and those with 1 GB at 403.
+And a pass was given up because the twins and retries of four open pieces counted as eight last resorts. That now takes a quarter of its pieces to be open.
+
+## Borrowing, once more
+
+With those cures, 0.5 to 1% of the tasks borrow, and switching it off cost 1.0 dB in one pair, which is about the noise. **For large blocks it no longer earns its lines.**
+It stays for small blocks and refined meshes, which have no cache of parts, and where its only clear measurement is a gain of [2 dB on 600 holders](borrowing.md#on-600-holders). That run should be repeated before the planner's half, about 500 lines, is deleted.

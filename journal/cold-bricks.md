@@ -54,3 +54,19 @@ More reading threads for a holder of one core were not built. On a spinning disk
 
 In close views on 48 holders, of all the nodes' processor time, sampling spread rays takes 17%, the other samplers 7%, blending 9%, skipping 6% and clearing fresh pages 7.5%. Copying, measuring and decoding bricks take about 6% together.
 The first and the fourth wait for memory. The next step would be to draw each slab of tiles while it is in the cache. That needs steps that can cross a slab's faces, and tasks that are not taken stripe by stripe.
+
+## With AVX-512
+
+All of the above was written on a machine without it. On an EPYC of family 26, `tiles_test` finds the same bytes and bits on every target, and `render_test` passes on each.
+The decoder works on rows of 16 half-words, so it takes the same time at both widths. The sampler of spread rays still used gathers with AVX-512, and was slower than with AVX2 where rays lie far apart.
+
+Milliseconds of drawing for a block of a supernova of 1024³, with 4 bits. A cell is the least of 15 runs in turn on a busy machine, whose medians were up to two thirds higher (`cold_bricks_bench --blocks 2`).
+
+| loads | layers, 1024² pixels | fog | shells | layers, 128² pixels | fog | shells |
+|---|---|---|---|---|---|---|
+| AVX2 | 25.7 | 99 | 16.4 | 1.82 | 3.80 | 1.18 |
+| AVX-512, gathers | 21.6 | 98 | 15.6 | 2.54 | 4.88 | 1.54 |
+| single loads, merged by masks | 20.7 | 86 | 14.1 | 2.13 | 4.20 | 1.32 |
+| single loads, blended in halves as with AVX2 (chosen) | 20.6 | 78 | 14.0 | 1.94 | 3.83 | 1.24 |
+
+Fifteen masks do not fit the registers, which is why the halves win. No Intel processor was tried.

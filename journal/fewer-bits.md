@@ -137,3 +137,9 @@ The whole scale model ran on a machine of its own: 48 holders, three timesteps o
 | | `cfac9da9` | 47.4 / 48 | none | 129 | 150 | 1,200 |
 
 First pictures came later in all three pairs, also in the one whose host was calm. We have not looked for the cause.
+
+## Playback
+
+Twelve cold timesteps ran on seven seeds at about `48cf2893`, with the whole cluster on two shared cores. Every frame but the first had 48 dB. The first had 21.5, 32.6, 37.4, and four times 48.
+No holder has measured its disk by then, so the first pass is planned for 0.1 s and takes over 1. If a quarter of it is handed back, its smaller successor is planned as blindly: in the worst run it left 66 of 109 blocks at level 3.
+A holder would have to probe its disk, past the system's cache, when it starts. That was not built.

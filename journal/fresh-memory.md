@@ -43,3 +43,4 @@ With the pool told to keep nothing, a cold block of 4 bits takes 5.8 to 7.2 ms f
 Those fresh pages had just been freed, which is the cheap case. The pool was not timed against the spare buffers by itself.
 
 In close views on 48 holders, clearing pages is now 7.5% of all the nodes' time in the first minute. Much of that must be the cache, which filled to 800 MB on the busiest holder, and whose pages are touched while no task waits.
+Those steps later proved to stall holders, so [large rounded bricks are no longer kept](cache-of-parts.md#why-the-cache-was-not-enough).
