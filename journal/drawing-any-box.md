@@ -45,7 +45,7 @@ Projecting both coordinates of a corner at once brought that to 1,001, and the t
 
 ## The main job on a mesh
 
-The goal was a headline of 40 dB on 100,000 leaves in 12 tiers. **It is missed.** Each row is one run of `dlvr bench --synth star --users 8 --rate 2 --seed 4`, from a cold start, on leaves of 16³.
+The goal was a headline of 40 dB on 100,000 leaves in 12 tiers. This first version missed it, and [frames of a mesh](frames-of-a-mesh.md) tells what came next. Each row is one run of `dlvr bench --synth star --users 8 --rate 2 --seed 4`, from a cold start, on leaves of 16³.
 Holders were slowed by 3 to 8, on links of 100 Mbit/s with a round trip of 20 ms. No frame was late or broke a promise.
 
 | leaves | holders, cores | settled requests | headline, dB | median, dB | under 30 dB | refused | first picture, median | core-ms a frame: gateways, holders |

@@ -56,4 +56,11 @@ The tests' own plotfiles loaded rightly. Then came runs of Athena++ (a five-leve
 ## Bytes for each cell
 
 Ten nested levels of 32³ cells take 22 bytes for each cell and copy, where the goal is 12. Each level's refined middle lies across eight blocks, which must all be split, so seven eighths of the voxels repeat a coarser cell. The least edge is 16, so the loader has no better tree.
-The tiles' coding has no notion of repeated cells. One that had would close the gap.
+The tiles' coding has no notion of repeated cells. The packs' tables show what one could save:
+
+| level | 0 | 1 | 2 | 3 | tables |
+|---|---|---|---|---|---|
+| bytes for each real cell | 15.8 | 4.8 | 1.2 | 0.4 | 0.1 |
+
+Level 1 of a repeated leaf is exactly the real cells, with their border. So a perfect code would bring level 0 down to about those 4.8 bytes, and the sum to 11.3, before the borders that meet finer cells.
+That would just reach the goal, at the price of a second path through the decoder that every frame uses. We did not build it, since the blast, whose levels are thicker, takes 4.2 bytes.
