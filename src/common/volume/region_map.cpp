@@ -68,6 +68,7 @@ void RegionMap::make_room_for(HolderId holder) {
   if (holder >= lists_.size()) {
     lists_.resize(holder + 1);
     ranks_.resize(holder + 1);
+    digests_.resize(holder + 1);
     is_heard_.resize(holder + 1);
     is_current_.resize(holder + 1);
   }
@@ -103,16 +104,10 @@ void RegionMap::announce(HolderId holder, std::span<const RegionKey> added, std:
   splice(*list, first, std::ssize(before), after);
 }
 
-RegionDigests RegionMap::digests(HolderId holder) const {
-  RegionDigests digests{};
-  if (holder >= lists_.size() || !lists_[holder]) return digests;
-  for (const uint64_t entry : *lists_[holder]) {
-    const Set& set = sets_[set_of(entry)];
-    RegionKey region = set.key.region(corner_of(entry));
-    if (const auto bits = set.bits.find(region.corner); bits != set.bits.end()) region.bits = bits->second;
-    digests[bucket_of(region.of)] += digest_term(region);
-  }
-  return digests;
+uint64_t RegionMap::Set::digest_term_of(BlockId corner) const {
+  RegionKey region = key.region(corner);
+  if (const auto fewest = bits.find(corner); fewest != bits.end()) region.bits = fewest->second;
+  return digest_term(region);
 }
 
 RegionMap::Holders RegionMap::holders(const RegionKey& region) {
@@ -217,6 +212,7 @@ RegionMap::SetNumber RegionMap::number_of(const RegionSetKey& key) {
 void RegionMap::note_added(HolderId holder, uint64_t entry) {
   Set& set = sets_[set_of(entry)];
   ++set.copies;
+  digests_[holder][bucket_of(set.key.of)] += set.digest_term_of(corner_of(entry));
   if (set.index.empty()) return;
   auto& holders = set.index[corner_of(entry)];
   holders.insert(std::ranges::lower_bound(holders, holder, by_rank()), holder);
@@ -224,6 +220,7 @@ void RegionMap::note_added(HolderId holder, uint64_t entry) {
 
 void RegionMap::note_removed(HolderId holder, uint64_t entry) {
   Set& set = sets_[set_of(entry)];
+  digests_[holder][bucket_of(set.key.of)] -= set.digest_term_of(corner_of(entry));
   if (--set.copies == 0) {
     numbers_.erase(std::exchange(set, {}).key);
     free_numbers_.push_back(set_of(entry));

@@ -55,7 +55,7 @@ class RegionMap {
   // Quickest if each list is sorted.
   void announce(HolderId holder, std::span<const RegionKey> added, std::span<const RegionKey> removed,
                 RegionBuckets known = {});
-  RegionDigests digests(HolderId holder) const;
+  RegionDigests digests(HolderId holder) const { return holder < digests_.size() ? digests_[holder] : RegionDigests(); }
 
   // For a later run on the same machine. There it only spares holders their announcements: none counts as heard.
   void save(std::ostream& to) const;
@@ -73,6 +73,8 @@ class RegionMap {
 
  private:
   struct Set {
+    uint64_t digest_term_of(BlockId corner) const;
+
     RegionSetKey key;
     size_t copies = 0;
     uint64_t last_question = 0;
@@ -95,6 +97,7 @@ class RegionMap {
   std::vector<std::shared_ptr<List>> lists_;    // By holder. One that a snapshot shares is never changed.
   std::vector<uint8_t> is_heard_, is_current_;  // By holder.
   std::vector<uint32_t> ranks_;                 // By holder: how many had a list before it.
+  std::vector<RegionDigests> digests_;  // By holder. Off if a bundle's copies differ in bits, which costs its bucket.
   uint32_t ranked_ = 0;
   uint64_t questions_ = 0;
   boost::unordered_flat_map<RegionSetKey, SetNumber> numbers_;  // Of the sets that have a copy.

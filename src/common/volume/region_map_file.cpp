@@ -48,24 +48,31 @@ void RegionMap::save(std::ostream& to) const {
   }
   // Or the list of a holder that has gone for good would be kept for ever.
   const Words none;
-  for (size_t holder = 0; holder < lists_.size(); ++holder)
+  for (size_t holder = 0; holder < lists_.size(); ++holder) {
+    const RegionDigests digests = is_current_[holder] ? digests_[holder] : RegionDigests();
+    write({digests.begin(), digests.end()}, to, sum);
     write(is_current_[holder] ? *lists_[holder] : none, to, sum);
+  }
   write({sum.value()}, to, sum);
 }
 
 void RegionMap::load(std::istream& from) {
   RunningChecksum sum;
   const Words counts = read(from, sum, 2);
-  std::vector<Words> sets, lists;
+  std::vector<Words> sets, digests, lists;
   while (from && sets.size() < counts[0]) sets.push_back(read(from, sum, kWordsOfKey));
-  while (from && lists.size() < counts[1]) lists.push_back(read(from, sum));
+  while (from && lists.size() < counts[1]) {
+    digests.push_back(read(from, sum, kRegionBuckets));
+    lists.push_back(read(from, sum));
+  }
   const uint64_t expected = sum.value();
   if (read(from, sum, 1).front() != expected || !from) return;
 
   sets_.resize(sets.size());
   for (size_t holder = 0; holder < lists.size(); ++holder) {
     make_room_for(holder);
-    for (const uint64_t entry : lists[holder]) note_added(holder, entry);
+    std::copy_n(digests[holder].begin(), kRegionBuckets, digests_[holder].begin());
+    for (const uint64_t entry : lists[holder]) ++sets_.at(entry >> 32).copies;
     *lists_[holder] = std::move(lists[holder]);
   }
   for (SetNumber number = 0; number < sets.size(); ++number) {
