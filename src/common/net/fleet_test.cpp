@@ -82,7 +82,8 @@ TEST_F(FleetTest, AHolderThatIsBackHasOnlyTheRegionsThatItListsAgain) {
   });
   record_changes();
   fleet_.connection(1)->close();
-  run_until([&] { return changes_[1].size() == 2; });
+  // Its regions answer the gateway's digests, so they may follow its first heartbeat.
+  run_until([&] { return changes_[1].size() == 2 && !regions.holders(region_).empty(); });
   EXPECT_THAT(regions.holders(former), ElementsAre());
   EXPECT_THAT(regions.holders(region_), ElementsAre(1));
 }
