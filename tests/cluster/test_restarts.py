@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster, Node, StartCluster, afresh, http_call, manifest_of, wait_for
-from recording import Record
+from recording import User
 from uploads import status_of
 
 VIEW = {"dataset": "nova", "limit_ms": 1500, "width": 512, "height": 512}
@@ -49,8 +49,9 @@ def test_a_holder_draws_what_it_has_accepted(start_cluster: StartCluster) -> Non
 @pytest.mark.timed
 def test_a_gateway_answers_the_requests_that_it_has_and_hangs_up_on_new_ones(start_cluster: StartCluster) -> None:
     cluster = busy_cluster(start_cluster)
-    gateway, record = cluster.gateways[0], Record(cluster)
-    with ThreadPoolExecutor() as pool, record.user() as user:
+    gateway = cluster.gateways[0]
+    user = User(gateway, cluster.token)  # The gateway closes it.
+    with ThreadPoolExecutor() as pool:
         streamed = user.send(afresh(VIEW))
         posted = pool.submit(cluster.call, "POST", "/v1/frames", afresh(VIEW))
         wait_for(lambda: gateway.metrics()["dlvr_frames_under_way"] == 2, "both frames", pause_s=0)
@@ -59,6 +60,7 @@ def test_a_gateway_answers_the_requests_that_it_has_and_hangs_up_on_new_ones(sta
         with pytest.raises(ConnectionError):
             cluster.call("POST", "/v1/frames", afresh(VIEW))
         assert posted.result().status == 200
+    user.wait_for_endings()
     assert streamed.ending
     assert streamed.ending.status == "final"
     wait_for(lambda: not gateway.running, "it to stop")
