@@ -19,6 +19,23 @@ One real output of Athena++ has 6,560 grids of 8³ cells. With five fields it be
 
 yt's index cannot be shared among cores, so whole outputs are, in forked processes. Only when there are fewer outputs than cores are one output's grids shared out too.
 
+## From the file to a first picture
+
+The goal is 30 times yt's speed. yt takes 42 s to draw the blast's last output, which leaves 1.4 s, and dlvr takes 4.5. These are the seconds of two loads on eight cores:
+
+| step | seconds |
+|---|---|
+| Python starts, and imports dlvr and yt | 1.0 |
+| yt opens the file, and builds its index of 10,200 grids | 0.9, 1.0 |
+| Reading and pasting the cells | 0.6, 0.9 |
+| Sending the leaves, until they are saved | 1.0, 1.7 |
+| One collection of Python's garbage | 0.4 |
+
+**yt's start and its index alone take 1.9 s, so the goal cannot be met through yt.** It would take a reader of our own for each code's format.
+
+Python's collector had spent a third of yt's time on searching the index for garbage, and a second more on freeing it at the end. The loader now collects rarely, and the command does not free the index.
+Three loads in turn took 8.2, 7.8 and 6.3 s before, and 5.9, 5.6 and 4.7 s after. The later build also had other changes to the loading of blocks, so yt alone is the cleaner figure: 3.5 s to start and open the file with the collector, and 2.1 to 2.4 s without.
+
 ## The choices
 
 **Reading.** yt's `all_data()` leaves out covered cells, and then needs their coordinates to place the rest. A collection of grids gives whole grids, in the files' order and as fast: 0.43 s against 0.50 s.
