@@ -13,9 +13,11 @@ def new_group(path):
 
 def new_array(path, shape, name=None, *, write_empty_chunks=True, **layout):
     """With a `name`, it is in the group at that path."""
-    writing = {"write_empty_chunks": write_empty_chunks}
-    layout = {"dtype": "f4", "fill_value": 0} | layout | FORMAT_2 | ({"config": writing} if IS_ZARR_3 else writing)
-    return zarr.create(shape, store=str(path), path=name, overwrite=True, **layout)
+    layout = {"dtype": "f4", "fill_value": 0, "store": str(path), "path": name, "overwrite": True} | layout | FORMAT_2
+    if not IS_ZARR_3:
+        return zarr.create(shape, write_empty_chunks=write_empty_chunks, **layout)
+    with zarr.config.set({"array.write_empty_chunks": write_empty_chunks}):  # 3.0 ignores create()'s own `config`.
+        return zarr.create(shape, **layout)
 
 
 def save_array(path, values, name=None, **layout):

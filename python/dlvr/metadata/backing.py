@@ -97,9 +97,11 @@ def _gap_behind(array: Any, fills_of: Callable[[Any], list[float]], key: Any) ->
     if not guards:
         return ""
     part = _with_others(array, guards)[tuple(as_slices(key))]
+    # h5py and netCDF4 take HDF5's lock and Python's in opposite orders, and dask's threads run on after a gap.
+    is_all_zarr = all(library_of(stored_array_of(it)) == "zarr" for it in sources)
     try:
         for box in boxes(part.shape, (*[1] * part.ndim, *_PIECE_SHAPE)[-part.ndim :]):
-            part[box].compute(scheduler="threads")
+            part[box].compute(scheduler="threads" if is_all_zarr else "synchronous")
     except _Gap as gap:
         return str(gap)
     return ""

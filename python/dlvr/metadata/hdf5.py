@@ -145,8 +145,11 @@ def _corners(array: Any, box: list[slice]) -> Iterator[tuple[int, ...]]:
 
 
 def _absent_chunk(array: Any, box: list[slice]) -> tuple[int, ...] | None:
-    if array.id.get_num_chunks() == math.prod(-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True)):
+    stored = array.id.get_num_chunks()
+    if stored == math.prod(-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True)):
         return None
+    if not stored:  # HDF5 1.14 then gives any number as a chunk's size.
+        return next(_corners(array, box), None)
     for corner in _corners(array, box):
         try:
             array.id.read_direct_chunk(corner)  # Asking for its address searches all the others.
