@@ -47,6 +47,14 @@ It takes an upgrade, a rejoining within 2,000 entries of the earlier version's e
 
 `test_members_know_who_votes_after_each_upgrade` fails on 3.5.30 to 3.6.18 without this, and passes with it. 3.7 takes Raft's voters from the database too.
 
+## What else differed
+
+Of about 290 tests, all passed on 3.5.16 but one with a time limit, which ran beside 13 others. On 3.6.18 and 3.7.5, without the timed ones, two cases of `test_a_gateway_acts_on_no_catalog_that_has_yet_to_be_marked` fail.
+In both, old images have outvoted a member whose log is longer than the new leader's. The leader then tries to send it a snapshot, has none, and stops with `need non-empty snapshot`. Those series make one every 100 entries, and the test's log is shorter.
+With 120 writes before them, both cases pass on 3.6.18. So it takes a catalog that has next to nothing in it.
+
+Three upgrades from 3.4.23 through all four later versions, under uploads, lost nothing. In each step a member was emptied, two were killed soon after each start, and once all five were. [Five members of 12.7 GB](large-catalogs.md#five-members-at-full-size) went from 3.4 to 3.6.
+
 ## The private log stays
 
 | what a member needs | etcd's public tools |

@@ -79,7 +79,7 @@ etcd still took 0.9 cores afterwards, while the gateway was reading summaries. T
 
 ## What is left
 
-- A member that rejoins, a back-up and a defragmentation all move the whole file. None was run at this size, and nor were five members. etcd's makers suggest 8 GB at most.
+- A back-up and a defragmentation move the whole file, and neither was run at this size. [Rejoining was](#five-members-at-full-size).
 - The scrub reads 100 kB/s, so 20 fields take it about 30 hours for each member.
 - Every gateway keeps all homes, at 55 MB a field. Fingerprints are over half of that, and could go to the disk too.
 - Filling a gateway's disk shares its link with frames. What that costs them was not measured.
@@ -108,3 +108,27 @@ We wrote 50,000 of each straight into the catalog of three holders, on three ove
 | a revocation | 0.05 s | 1.2 and 1.8 s |
 
 The holders had to learn them all at once. After a minute they had 9.5 MB of notes and were not through, so two further deletions were in force but refused as `unsettled`. We did not wait for the end.
+
+## Five members at full size
+
+The question that one machine has no room for: with twenty fields, does a member that has lost its disk still catch up while writes go on, and what time, memory and disk does it take?
+
+It cannot be brought under etcd's advice of 8 GiB without loss. That would be 109 bytes a block, and the packed summaries alone take 106 to 123, beside 30 of homes and hashes.
+
+Five machines of 4 cores and 16 GB, and one for the filler and a gateway. Their network was a tunnel, capped at 1 Gbit/s with a round trip of 40 ms once the catalog was full. These are **single runs.**
+The filler now gives blocks their hashes, which it had left out. It took 20 minutes on etcd 3.4.23. Each file then had 12.7 GB, and each member 4.2 to 4.6 GB of memory besides.
+
+| step | writes of 20 kB meanwhile | until it votes | its peak memory and folder |
+|---|---|---|---|
+| 3.4.23: two members are emptied together | about 8 a second | 270 and 502 s | 0.9 and 12.9 GB |
+| All five are killed, and start on 3.5.16 | none for 36 s | 34 to 44 s | 0.9 and 13.2 GB |
+| Two others are emptied together | about 60 a second | 302 and 550 s | 1.1 and 13.5 GB |
+| All five are killed, and start on 3.5.30 | none for 27 s | 26 to 45 s | 0.9 and 13.7 GB |
+| All five are killed, and start on 3.6.18 | none for 36 s | 35 to 60 s | 0.8 and 13.7 GB |
+| The fifth is emptied | about 60 a second | 295 s | 1.0 and 13.9 GB |
+
+I had feared that the leader would drop its log while a learner opened the file, and so send it again for ever. No rejoining took long enough for a second transfer. The file came at about 60 MB/s, and the rest is opening it twice.
+Writes stopped for under 3 s when members were emptied, but for 11 s when the fifth was. I had emptied it while two others were still opening their files, so there was no quorum until they had.
+All five had each of the first 7,614 writes, and in the end the same count of 1,229,462 records. A leader's file grew by 0.4 GB while it sent itself.
+
+Not run at this size: a slower link, which gives the log longer to move on; a member that keeps its old disk, which by arithmetic doubles its folder; and the bulk load that filled it, beside a rejoining.

@@ -18,3 +18,31 @@ Three holders of this build ran as user 1234, in roots of Debian 11.11 and 13.8 
 and drew a frame that passed `dlvr verify`.
 
 One link line named `pugixml`, which CMake took for its target of that name, and so linked the shared library into a "static" file. `test_it_loads_no_library` caught it.
+
+## Lending without root
+
+| option | verdict |
+|---|---|
+| Let `install` copy the program and keys into the user's home | Machines share homes, and one folder of keys is simpler to renew and to delete. Not built. |
+| Keep the data beside the keys by default | That is often a network disk, which several holders of different groups might share. So `--data` is required, once. |
+| Write `data_dir` into `node.toml` | A renewal would put the old one back, and the holder would start empty. It lies with the owner's limits instead. |
+| Drain a batch job at its end | A drain is final, needs the admin, and takes hours where a job gets seconds. A job's end is an ordinary absence. |
+| **`dlvr join`: the user's systemd if it may linger, and otherwise cron** | Chosen. Without lingering, a user's unit ends at logout and does not start at boot. |
+
+The regular tests have stand-ins for systemd and cron. The real ones were tried once, in an emulated machine with Debian 11's kernel 5.10 and a processor without AVX. One user got systemd, and one who was denied lingering got cron.
+Both holders outlived their logins and a hard reset, and the first also a kill. `dlvr leave` left only the user's own line in the crontab.
+
+That machine showed a bug. A holder follows `dlvr lend` by executing itself again, and closed its files with a flag of Linux 5.11. On 5.10 it found its own port taken, and exited. It now marks each file itself.
+
+Holders joined as user 1234 in roots of Debian 11.11 and 13.8, and in an empty one. Each, with the other two stopped, drew a frame that passed `dlvr verify`.
+
+## Debian 13
+
+It has Boost 1.83, as Ubuntu 24.04 does, so the list of packages gives both. Ubuntu's archive could not be reached, so nothing was built there and no name was checked against it. g++ 14 needed one more `#include`.
+Its Python libraries showed two bugs in the client, and one in the tests:
+
+- HDF5 1.14 gives any number as a chunk's size if the array has no chunk at all. The refusal of such a file lost its reason to a `MemoryError`.
+- Loading a dask array of a NetCDF file with unwritten chunks hung. One thread held HDF5's lock and wanted Python's, and another the reverse. A lock around each read was not enough, since dask's threads run on after one has found a gap. That check now runs on one thread, unless all its sources are Zarr. It may be slower for that, which was not measured.
+- zarr 3.0 ignores the setting by which the tests had it write empty chunks.
+
+A package that was built on Debian 12 and unpacked, and `pip install` from a local git URL, each drew a frame outside the checkout. pip 23.0 wants that URL as `git+file://localhost/PATH`.
