@@ -70,3 +70,9 @@ Milliseconds of drawing for a block of a supernova of 1024³, with 4 bits. A cel
 | single loads, blended in halves as with AVX2 (chosen) | 20.6 | 78 | 14.0 | 1.94 | 3.83 | 1.24 |
 
 Fifteen masks do not fit the registers, which is why the halves win. No Intel processor was tried.
+
+## Full detail against OSPRay
+
+The goal was ten times one OSPRay process on the same cores. **It is missed, at 7.5.** On eight cores, overviews were 5.9 to 6.7 times as fast, and zooms 6.7 to 11.3. The earlier 6.7 was of 32 cores of another machine, so this is no measured gain.
+Full detail uses every bit, so neither half-words nor the cache of parts help it. The slowest view, fog, takes 7 core-seconds. In a profile of such overviews with 4 bits, 73% of the time went on sampling spread rays.
+A block of fog took about 110 ms there, and an eighth of it that fits the caches took 8, so about 40% is waiting for memory. Drawing each slab while it is in the cache remains the next step.

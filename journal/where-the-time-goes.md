@@ -296,3 +296,58 @@ We rehearsed on nine processes, and then on twelve holders with 2048³. In all t
 
 **Not shown:** what the timing lines themselves cost (a gateway wrote one or two thousand a second), seeks, several timesteps, and which views the poor frames had.
 The first picture is twice as slow as in the earlier run. Fewer holders explain part of that, and we did not trace the rest.
+
+## Large blocks on one machine, with bits and parts
+
+Two scale models ran on eight cores of an AMD EPYC with AVX-512, at about `48cf2893`, once each. The outside checker sent the requests. Both have 48 slowed holders, two stragglers, links of 100 Mbit/s and a round trip of 40 ms.
+The limit and the rows are counted as above. **The full size was not run.**
+
+| | close views | cold disks |
+|---|---|---|
+| volume | 2 × 1024³ in blocks of 256³ | 1024³ in blocks of 128³ |
+| holders' cores; disks; caches | 4.5; in memory; 1 GB | 22; 20 MB/s and 8 ms; 7 MB |
+| frames; pixels | 4 a second; 1024² | 10 a second; 256² |
+| headline / median, dB | 44.6 / 48 | 46.8 / 48 |
+| **the limit**, ms: typical / slowest 1% | 93 / 328 | 54 / 71 |
+| **the request took** | 682 / 1,877 | 322 / 1,065 |
+| of that: the sketch and earlier passes | 53 / 848 | 12 / 151 |
+| holders' tasks | 582 / 1,448 | 278 / 927 |
+| ranking, planning, blending, encoding and sending, as a mean | 17 | 8 |
+| holders in the shown pass | 11 / 42 | 26 / 39 |
+| half of them had finished | 266 / 899 | 82 / 277 |
+| 90% had | 504 / 1,205 | 170 / 726 |
+| the last had | 582 / 1,447 | 278 / 927 |
+| the long tail | 17 / 473 | 76 / 435 |
+
+| a frame's holders, until 90% had finished | close views | cold disks |
+|---|---|---|
+| computing: rays and packing | 26% | 8.2% |
+| computing: reading and decoding | 7.0% | 4.1% |
+| on disk | 0% | 7.5% |
+| sending | 0.4% | 1.0% |
+| waiting: the round trip | 5.3% | 15% |
+| waiting: for its order, a loan or a core | 4.6% | 3.5% |
+| waiting: for other orders' computing and reads | 11% | 7.0% |
+| waiting: done, for the other holders | 46% | 54% |
+
+| why the last holder was last | close views | cold disks |
+|---|---|---|
+| a fault: it was a straggler, or redrew one's work | 2.9% | 7.8% |
+| a slower machine | 12% | 2.7% |
+| more work: computing | 48% | 4.0% |
+| more work: its disk | 0% | 39% |
+| waiting: for other orders | 27% | 34% |
+| waiting: it redrew work that was handed back or overdue | 8.0% | 13% |
+| waiting: for a loan or a link | 1.6% | 0% |
+
+| over the run | close views | cold disks |
+|---|---|---|
+| processors busy: all; the fastest third; the slowest | 36; 56; 19% | 16; 11; 22% |
+| disks busy, likewise | 0% | 20; 30; 6.7% |
+| holders' core-ms for a frame: the shown pass; sketches; other passes | 328; 5.5; 37 | 209; 10; 11 |
+| tasks of shown passes that were handed back | 0.9% | 0.3% |
+
+A frame takes six or seven times its limit, and the aim was twice. But little work is in vain: about nine tenths of it is shown, and every frame of the close views was shown as planned.
+What stands in the way is the spread. A typical frame uses 11 or 26 of the 48 holders, and they are done and waiting for half of its time. The planner stops spreading once a pass is safely in time, since a further holder costs an order and decodes the same tiles.
+A third of the grain took the simulator's median from 673 to 571 ms, for a fifth more messages and [no better pictures](cache-of-parts.md#why-the-cache-was-not-enough).
+With cold disks, the limit also leaves out seeks.
