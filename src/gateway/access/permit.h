@@ -34,7 +34,8 @@ struct Terms {
   // For uploads.
   std::stop_token stop;             // The call has been refused.
   std::function<void()> on_commit;  // Its blocks are about to be sent to the catalog.
-  std::function<Async<std::shared_ptr<const void>>()> turn_with_holders;  // Held while its voxels go to them.
+  // Held while its voxels go to them, for which the gateway sends so many bytes.
+  std::function<Async<std::shared_ptr<const void>>(size_t bytes)> turn_with_holders;
 };
 
 // What a token lets a call do. A call checks it again after each wait that its caller can prolong, and before each

@@ -8,8 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// While frames are being made, blocks come in at this share of the link. They go out three times as fast, since each is
-// put on three holders. The ceiling keeps their encryption to a small part of the loop's time.
+// While frames are being made, blocks come in at this share of the link. Small ones go out up to three times as fast,
+// since each is put on three holders. The ceiling keeps their encryption to a small part of the loop's time.
 constexpr double kInwardShare = 0.15, kMostInwardBytesPerS = 40e6;
 // A user's next request usually follows within this time.
 constexpr Duration kAfterFrame = 500ms;
@@ -18,7 +18,7 @@ constexpr size_t kReadStepBytes = 64 << 10;
 constexpr double kPictureMargin = 1.25;
 
 // The copies that are on their way to and from holders would fill the link for at most this long, each way. A read,
-// which cannot be slowed, counts as much as an upload's three.
+// which cannot be slowed, counts three times.
 constexpr double kSecondsWithHolders = 4;
 
 }  // namespace
@@ -42,9 +42,9 @@ Async<> BlockTraffic::Transfer::moved(size_t bytes, Time go_on_at) {
 }
 
 // Even the largest block leaves room for other users' small ones.
-Async<FairShare::Share> BlockTraffic::Transfer::turn_with_holders() {
+Async<FairShare::Share> BlockTraffic::Transfer::turn_with_holders(std::optional<size_t> sent_bytes) {
   FairShare& way = is_read_ ? traffic_->from_holders_ : traffic_->to_holders_;
-  return way.take(user_, std::min(kCopies * bytes_, traffic_->most_with_holders() / 4 * 3));
+  return way.take(user_, std::min(sent_bytes.value_or(kCopies * bytes_), traffic_->most_with_holders() / 4 * 3));
 }
 
 Async<> BlockTraffic::Transfer::wait_to_read(std::function<void()> still_wanted) {

@@ -24,8 +24,8 @@ class BlockTraffic {
     // A holder's answer cannot be slowed once it has begun, so while frames need the link a read waits out its time
     // first. It does so in small steps, among which others pass. `still_wanted` may throw.
     Async<> wait_to_read(std::function<void()> still_wanted);
-    // Hold the result while the bytes go to the holders, or come from them.
-    Async<FairShare::Share> turn_with_holders();
+    // Hold the result while the bytes go to the holders, or come from them. An upload says how many are sent.
+    Async<FairShare::Share> turn_with_holders(std::optional<size_t> sent_bytes = std::nullopt);
 
    private:
     Async<> moved(size_t bytes, Time go_on_at);

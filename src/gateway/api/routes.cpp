@@ -183,16 +183,16 @@ Async<Answer> keep_hidden(Call& call) {
   co_return json_answer({{"name", name}});
 }
 
-Async<std::shared_ptr<const void>> turn_with_holders(Call& call) {
+Async<std::shared_ptr<const void>> turn_with_holders(Call& call, size_t bytes) {
   const auto held = std::make_shared<std::array<std::shared_ptr<const void>, 2>>();
   held->front() = call.deadline->pause();
-  held->back() = co_await call.transfer->turn_with_holders();
+  held->back() = co_await call.transfer->turn_with_holders(bytes);
   co_return held;
 }
 
 Async<Answer> put_block(Call& call) {
   Terms terms = call.permit.terms();
-  terms.turn_with_holders = [&call] { return turn_with_holders(call); };
+  terms.turn_with_holders = [&call](size_t bytes) { return turn_with_holders(call, bytes); };
   call.permit.narrow(std::move(terms));
   co_await call.api.data.save_block(call.upload, std::move(call.body), call.permit);
   co_return done();

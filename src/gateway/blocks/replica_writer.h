@@ -24,6 +24,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // Only one holder then gets a put, and the others take from it. Where that fails or stalls, they get puts too.
   void pass_on(TakeOn take) { take_ = std::move(take); }
 
+  // From this gateway, if all goes well.
+  size_t bytes_to_send() const { return take_ ? bytes_ : kCopies * bytes_; }
+
   // Throws too_few_holders().
   Async<Replicas> spread();
 

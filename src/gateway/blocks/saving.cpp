@@ -187,10 +187,18 @@ Async<> withdraw(Context& context, TimestepKey timestep, std::span<const Pending
   return mark_withdrawn(context, std::move(copies));
 }
 
+size_t bytes_to_send(std::span<const Pending> blocks) {
+  std::set<const ReplicaWriter*> writers;
+  size_t bytes = 0;
+  for (const Pending& block : blocks)
+    bytes += writers.insert(block.writer.get()).second ? block.writer->bytes_to_send() : 0;
+  return bytes;
+}
+
 // After a definite refusal it marks the copies that are left over, or a recovery would save them.
 Async<> spread_and_commit(Context& context, const UploadTarget& target, std::vector<Pending> blocks) {
   std::shared_ptr<const void> turn;
-  if (const auto& take_turn = target.permit.terms().turn_with_holders) turn = co_await take_turn();
+  if (const auto& take_turn = target.permit.terms().turn_with_holders) turn = co_await take_turn(bytes_to_send(blocks));
   target.require_standing(context.catalog.directory());
   std::vector<BlockChange> changes = co_await spread(target, blocks);
   turn.reset();
