@@ -35,9 +35,11 @@ _STRANGERS = 400, 401, 403, 404  # How another cluster, or a gateway under the w
 _MEMORY_BYTES = 512 << 20
 _MOST_CALLS = 24
 
-# Calls that take longer than this only queue behind one another, so fewer are made at once.
+# Calls that take longer than this only queue behind one another, so fewer are made at once. A large one also needs time
+# to go from holder to holder.
 _FIRST_CALLS = 4
 _SLOW_CALL_S = 8.0
+_PASSING_BYTES_PER_S = 6e6
 
 # Long enough for a catalog election. A block's call may be silent while the gateway passes it on over slow links.
 _PATIENCE_S = 15.0
@@ -286,12 +288,12 @@ class Upload:
 
     def _send(self, timestep: int, snapshot: AnySnapshot, blocks: Set[int], count: Callable[[int], None]) -> None:
         most_calls = min(self._most_calls, _MEMORY_BYTES // snapshot.most_call_bytes)
-        calls: dict[Future[float], int] = {}  # With the number of blocks.
+        calls: dict[Future[bool], int] = {}  # With the number of blocks.
 
         def wait_until_fewer_than(limit: int) -> None:
             while len(calls) >= min(limit, self._calls_at_once):
                 for call in wait(calls, return_when=FIRST_COMPLETED).done:
-                    step = 1 if call.result() < _SLOW_CALL_S else -1
+                    step = 1 if call.result() else -1
                     self._calls_at_once = min(max(self._calls_at_once + step, 2), most_calls)
                     count(calls.pop(call))
 
@@ -302,8 +304,8 @@ class Upload:
                 calls[pool.submit(self._put, f"{path}&crc32={zlib.crc32(body)}", body)] = len(ids)
             wait_until_fewer_than(1)
 
-    def _put(self, path: str, body: memoryview) -> float:
-        """Gives the seconds that it took."""
+    def _put(self, path: str, body: memoryview) -> bool:
+        """Tells whether it was prompt."""
 
         def attempt() -> None:
             url, timeout_s = self._rota.next_url(), USUAL_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
@@ -321,4 +323,4 @@ class Upload:
         began = time.monotonic()
         _patiently(attempt, lambda: self._last_saved)
         self._last_saved = time.monotonic()
-        return self._last_saved - began
+        return self._last_saved - began < _SLOW_CALL_S + len(body) / _PASSING_BYTES_PER_S

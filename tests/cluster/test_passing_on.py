@@ -62,9 +62,12 @@ def test_a_loader_sends_once_even_to_holders_without_a_port(start_cluster: Start
     np.testing.assert_array_equal(read_back(cluster, "d"), values)
 
 
-def test_a_gateway_sends_once_too(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(*NO_REPAIR, holders=3)
-    blocks = Noise(cluster, side=2, block=BLOCK).put_all()
+def test_a_gateway_sends_once_too_when_it_has_much_to_send(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, "--set", "cluster_edge=1", holders=3)
+    assert Noise(cluster, side=1, block=BLOCK, name="lone").put(0) == 200
+    assert taken_by(cluster.holders) == 0
+    blocks = Noise(cluster, side=2, block=BLOCK)
+    assert cluster.call("PUT", blocks.path(0) + "/to/7", blocks.cut(0, margin=BLOCK)).status == 200
     assert taken_by(cluster.holders) > 0
     for holder in cluster.holders[1:]:
         holder.kill()

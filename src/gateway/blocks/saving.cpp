@@ -16,6 +16,10 @@ namespace {
 constexpr int64_t kMaxUploadVoxels = int64_t{272} * 272 * 272;
 constexpr int64_t kMaxUploadBlocks = 512;
 
+// Passing on doubles a call's time. A gateway's link is about ten times a holder's, so it has room for the three
+// copies of so many batches at once.
+constexpr size_t kMostBatchesSentStraight = 3;
+
 // The blocks of an upload that lie in one placement cube and share their replicas.
 struct PreparedBlocks {
   CubeId cube = 0;
@@ -62,17 +66,17 @@ void require_no_other_content(const BlockTable& block_table, const BlockBatch& b
 // One batch's calls on holders. Both give the room that the holder has left.
 class BatchCalls {
  public:
-  BatchCalls(Roster& roster, BlockBatch& batch, std::stop_token stop)
+  BatchCalls(Roster& roster, BlockBatch& batch, bool is_link_busy, std::stop_token stop)
       : roster_(roster),
         order_(batch.order_to_take()),
         put_(std::move(batch.put)),
         voxels_(Attachment::of(std::move(batch.voxels))),
         stop_(std::move(stop)) {
-    put_.set_wants_pass(is_passed_on());
+    put_.set_wants_pass(is_link_busy && bytes() >= kLeastBytesToPass);
   }
 
   size_t bytes() const { return voxels_.size(); }
-  bool is_passed_on() const { return bytes() >= kLeastBytesToPass; }
+  bool is_passed_on() const { return put_.wants_pass(); }
 
   Async<uint64_t> put(HolderId holder) {
     require_not_stopped(stop_);
@@ -110,7 +114,8 @@ struct Pending {
 void add_cube(Context& context, const UploadTarget& target, PreparedBlocks prepared, const Replicas& preferred,
               std::vector<Pending>& pending) {
   BlockBatch& batch = prepared.batch;
-  const auto calls = std::make_shared<BatchCalls>(context.roster, batch, target.permit.terms().stop);
+  const bool is_link_busy = context.batches_being_saved > kMostBatchesSentStraight;
+  const auto calls = std::make_shared<BatchCalls>(context.roster, batch, is_link_busy, target.permit.terms().stop);
   const auto writer = std::make_shared<ReplicaWriter>(context, std::bind_front(&BatchCalls::put, calls), calls->bytes(),
                                                       preferred, seed_of(target.key(), prepared.cube));
   if (calls->is_passed_on()) writer->pass_on(std::bind_front(&BatchCalls::take, calls));
@@ -290,6 +295,8 @@ Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, Upl
   for (const PreparedBlocks& cube : prepared) require_no_other_content(block_table, cube.batch);
 
   const std::shared_ptr<const Layout> layout = co_await layouts.get(target.dataset, target.timestep);
+  context.batches_being_saved += prepared.size();
+  const std::shared_ptr<void> uncount(nullptr, [&](void*) { context.batches_being_saved -= prepared.size(); });
   std::vector<Pending> pending;
   for (PreparedBlocks& cube : prepared) {
     const Replicas preferred =

@@ -71,6 +71,7 @@ struct Context {
   std::function<Async<>()> await_memory;
   std::function<double()> link_bytes_per_s;  // What this gateway can take in, as measured.
   bool has_reminded_catalog = false;         // Until then a restored catalog may lack drains that this gateway saw.
+  size_t batches_being_saved = 0;            // Of uploads through this gateway.
 
  private:
   // Signing takes a millisecond of the loop, so grants are used again for a while.
