@@ -72,8 +72,6 @@ The gain in loading is measured. **A gain in pictures is not.** One pair of runs
 with these weights and 17.0 by speed alone, and a headline of 0 for both. That model kept its 8 ms seeks while the bricks shrank
 eightfold, and the machine was overloaded, so it decides nothing. Setting `kReadingPerDrawing` to 0 gives the old shares, for a comparison at full size.
 
-## Not built: holders that pass blocks on
+## Three copies from the loader
 
-A loader sends each block three times, so one with a single 1 Gbit/s link loads about 90 MB of volume a second. If the first holder passed it to the
-other two, that would triple. But each batch would then cost slow holders new TLS handshakes, and a loader could make holders dial
-addresses of its choice unless gateways signed them. `--part` spreads a load over more links instead.
+A loader sent each block three times, until [holders passed blocks on](passing-blocks-on.md). `--part` spreads a load over more links instead.
