@@ -295,7 +295,6 @@ Async<std::optional<Parcel<Reply>>> Copier::ask(const wire::Source& source, cons
   try {
     const ConnectionPtr connection = co_await dial_source(endpoint_, source);
     const std::shared_ptr<void> watched = upload ? upload->watch(connection, bytes) : nullptr;
-    if (upload) co_return co_await connection->fetch<Reply>(request, patience_for(bytes));
     co_return co_await connection->scavenge<Reply>(request, patience_for(bytes));
   } catch (const Fault& fault) {
     spdlog::info("could not copy from {}: {}", source.name(), fault.what());
