@@ -107,4 +107,4 @@ Other work kept the machine's load at 42 to 77, and may have used those cores.
 
 So the noise is about 2 dB, and **the repair cost 10 dB** both times, from its first five seconds on. No frame was refused or late.
 The mechanism was not found. Nor is it known why the cost exceeds that above: the placement, the machine's load and the code all differ.
-One suspect is that holders spend their processors on copies, since few frames had tasks that failed.
+One suspect is that holders spend their processors on copies, since few frames had tasks that failed. [That was it](bad-days.md#repair).
