@@ -4,6 +4,7 @@
 #include <hwy/targets.h>
 
 #include <numbers>
+#include <random>
 
 #include "image/render/test_picture.h"
 
@@ -269,6 +270,35 @@ TEST_P(PrecisionTest, RaysThatLingerAtTheFootOfAThinShellTakeDoubles) {
   const View view{64, 64, kOblique, transfer};
   EXPECT_GT(share_in_doubles(plateau, view, 0), 0.1);
   EXPECT_LT(worst(plateau, view), 0.3);
+}
+
+// Smooth, terraced and steep fields, and shells from a tenth to 10⁻⁴ of their value wide, some right beside a terrace.
+TEST_P(PrecisionTest, RandomThinShellsKeepTheMargin) {
+  std::mt19937 random(testing::UnitTest::GetInstance()->random_seed() * GTEST_FLAG_GET(shuffle));
+  const auto between = [&](double low, double high) { return std::uniform_real_distribution(low, high)(random); };
+  const auto decades = [&](double low, double high) { return std::pow(10, between(low, high)); };
+  for (int trial = 0; trial < 8; ++trial) {
+    const double swing = decades(-3.5, 1);
+    const int bits = trial % 2 ? kEveryBit : static_cast<int>(between(4, 16));
+    const auto value_at = [&](double place) {
+      return with_bits(static_cast<float>(3 * std::exp(swing * place)), bits);
+    };
+    const WholeVolume field({kCube.shape, trial % 4 < 2 ? 16 : 64},
+                            [&](const Index3& at) { return value_at(wave(at)); });
+    const double width = decades(-4, -1), foot = value_at(between(-0.5, 0.5)) * (1 - decades(-9, -4));
+    const double opacity = decades(0, 1.7);
+    const Transfer shells{trial % 3 ? Scale::log : Scale::linear,
+                          1,
+                          {{foot, kRed, 0},
+                           {foot * (1 + width), kGreen, opacity},
+                           {foot * (1 + 2 * width), kGreen, 0},
+                           {1e5, kBlue, 0},
+                           {2e5, kBlue, 1}}};
+    const Vec3 eye = kMiddle + decades(0.5, 2) * Vec3{{between(-1, 1), between(-1, 1), between(-1, 1)}};
+    const View view{32, 32, {eye, kMiddle, {{0, 0, 1}}}, shells};
+    const std::vector<Level> levels = uniform_levels(field.geometry(), trial % 8 == 7);
+    EXPECT_LT(worst_error(field, view, levels, 2), 0.38) << "trial " << trial;
+  }
 }
 
 // A block is large beside the tubes in which samples keep to their planes, and steep voxels behind the eye do not show.
