@@ -33,7 +33,7 @@ The second column is of a whole run, before the last two changes, which touch on
 | | 6 | 36.9 | none | 325 | 385, 1,105 |
 | Two corrections to the score (`63106f46`) | 5 | 40.7 | none | 263 | 353, 1,135 |
 | | 7 | 42.7 | none | 261 | 335, 1,104 |
-| | 8 | **18.1** | 5.0% | 374 | 387, 1,190 |
+| | 8 | **18.1**, and **32.3** | 5.0%, 1.2% | 374, 361 | 387, 1,190; 444, 1,188 |
 
 The median was 48 dB in every run, and no frame was late or broke a promise. We looked at the frames of seeds 4 and 5 while designing, and not at 7 or 8. The holders' time falls little, because the planner spends what is saved on detail: leaves at levels 0 and 1 rose from 10% to about 20%.
 
@@ -61,16 +61,29 @@ Borrowing three rays from four times as many neighbours did no better. The price
 
 ## What is left
 
-**Seed 8 misses the goal, and the gateways are the cause.** Three of its four worst frames came while two users dragged at once, on top of the usual load. That is over 20 views a second.
-Each takes about 120 ms to rank, and then a gateway's one loop goes through every listed leaf several times, to plan the sketch, to order it and to report it. That is about 30 ms for 60,000 leaves.
-Both loops fell behind, sketches took 1.2 s, and one request was refused. The fourth frame ended as its sketch in a burst of four overviews.
+**Seed 8 misses the goal, because sketches are still dear.** Three of its four worst frames came while two users dragged at once, on top of the usual load. That is about 20 views a second.
+Sketches then took 1.2 s, and one request was refused. The fourth frame ended as its sketch in a burst of four overviews.
 
-The way on is to make a sketch cost its 500 pieces and not its 60,000 leaves: find the runs that share their holders beside the ranking, off the loop, and let a task name a run of ids. We did not build that.
+We blamed the gateways' loops, which go through every listed leaf several times for each pass. But a second run of that seed, with timings, had them only 23 and 33% busy during the drags. The holders used 4.2 of their 5.4 cores, and the headline was 32.3 dB.
+One sketch of 58,580 leaves took 131 core-ms to read, decode and draw, in 1,419 tasks, whose orders and results come on top. So this fleet can carry few more than 20 such sketches a second, whatever else it gives up.
+The way on is fewer tasks for each sketch, and less work for each leaf that a ray meets.
 
 ## What we did not build
 
 Regions for subtrees would join one tier's leaves into a brick with holes. They would save the look-ups and most of the decoding, or at most a third of the holders' time.
 But the ray caster joins blocks only if each is several rays wide, and in a sketch few are, so the work for each leaf that a ray meets would stay. The gateway would still list every leaf.
+What they would add is more holders for each piece. That matters under faults, as the next section shows.
+
+## Under faults
+
+These runs had `--stragglers 2 --churn`, so two holders were ten times slower and up to two were dead. Every frame passed the checks of `dlvr verify`, and none was late.
+
+| leaves | holders | headline, dB | median | under 30 dB | leaves missing |
+|---|---|---|---|---|---|
+| 5,000, in two timesteps, at 256² pixels | 9, on two busy cores | 12.8 | 48 | 22.5% | 1.0% |
+| 100,000, with seed 9 | 24, as above | 39.0 | 48 | none | none |
+
+An overview needs nearly every set of three holders. With four of nine holders dead or crawling, some set probably has no other. With 24 holders that is rare.
 
 ## The goals for meshes
 
@@ -82,6 +95,6 @@ But the ray caster joins blocks only if each is several rays wide, and in a sket
 | Mass and extremes | | yt's, to float32's rounding | within 2e-8 | met |
 | Radial profiles | | the same | 5e-2 and 1e-3 | [yt's shells are the further from the exact ones](numbers-from-leaves.md#shells-differ-from-yts) |
 | Bytes for each cell and copy | 4.6 to over 700,000 | under 12 | 4.2 and 22.4 | [repeated cells on thin levels](loading-meshes.md#bytes-for-each-cell) |
-| The main job on 100,000 leaves | cannot load | 40 dB, none late | 40.7, 42.7 and 18.1 dB, none late | two drags at once, as above |
+| The main job on 100,000 leaves | cannot load | 40 dB, none late | 40.7, 42.7, and 18.1 or 32.3 dB, none late | two drags at once, as above |
 
 Where a cell has two figures, they are of the blast and of the core.
