@@ -53,6 +53,7 @@ Python's upload of 268 MB to 18 holders on 100 Mbit/s, through a gateway on 300 
 | … only beyond three batches at once, and Python allowing large calls more time (chosen) | 15 | 16 | 14 |
 
 I expected a gain everywhere, and blamed the loss on the background lane. The bulk lane gave 7. The cause was that a call takes twice as long, under two limits on how many run at once.
+Blocks of 256³, through a gateway on 1 Gbit/s and with two cores for everything, went from 14 to 18 MB/s.
 The gateway's processor time fell from about 10 s to 4 to 6. The bodies, with their margins, still come in uncompressed, which allows about 22 MB/s for small blocks.
 On uncapped links, the second row's build made 95, 149 and 171 MB/s, against 122, 144 and 163 before. So small blocks lost a fifth there, and that was not measured again. Holders spend up to 1.4 times as much on narrow links, and twice on uncapped ones, since a taker checks the hash and the tiles' ranges.
 
@@ -75,7 +76,7 @@ The hash alone takes about 45 ms, and one reading of 74,000 rows about 70, so th
 The next step would be to summarise, hash and code each slab while it is there. Blocks of 128³ make about 100 MB/s a core, since their rows take twice as many calls for each byte.
 
 **Wrong guesses.** [Keeping freed memory](loading.md) had once saved only 5%, but it must be asked of the one main heap, since the others hold no block of over 64 MB. The first prefetch changed nothing, because g++ had dropped it as a function without effect.
-And the compiler's vectoriser did not do the packing, which is written in Highway.
+And the compiler's vectoriser did not do the packing, which is written in Highway. Prefetching the next tile, and the probes further ahead, saved 1 to 3% of the samples, and was left out.
 
 **A wide file that is not cached** is read in small pieces: 1 GB with rows of 8,192 voxels waited for the disk 87,000 times, which took 3 s more here, and would take minutes on a spinning disk. Advising the kernel of whole planes could read thirty times too much, and was not tried.
 
