@@ -10,7 +10,7 @@ It draws the same requests with and without the trouble. All rows below are **si
 
 ## Restarts
 
-We had expected the loss to come from what a node forgets: caches, measured speeds, the effort of transfer functions. **That was a wrong guess.** A holder is back in 0.2 s, and the loss ended within about three seconds of the last restart.
+We had expected the loss to come from what a node forgets: caches, measured speeds, the effort of transfer functions. **That was a wrong guess.** A holder is back in 0.2 s, and the loss ended 2 to 6 s after the last restart.
 It came from the work that died with the node. SIGTERM ended a process on the spot, so a pass lost its pieces when there was only time left for coarser ones, and a gateway's users began again elsewhere with part of their limit.
 
 Now a holder tells the gateways that it is leaving, and they plan around it as they do around a starved one. It stops once it has sent what frames due within 5 s wait for. A gateway hangs up on new requests, and answers those that it has.
