@@ -181,6 +181,21 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     flush();
   }
 
+  void probe_if_wanted() {
+    flush();
+    if (writer_.owes_probe() && !std::exchange(awaits_quiet_, true)) start_task(probe_when_quiet());
+  }
+
+  // A stream mostly rests for a while before its first request, and that should not be refused for one bad moment.
+  Async<> probe_when_quiet() {
+    constexpr Duration kPause = std::chrono::milliseconds(500), kLookAgain = std::chrono::milliseconds(50);
+    co_await sleep_for(kPause);
+    while (!closed_ && writer_.owes_probe() && api_.frames.is_link_busy()) co_await sleep_for(kLookAgain);
+    awaits_quiet_ = false;
+    if (writer_.owes_probe()) writer_.probe_again();
+    flush();
+  }
+
   void flush() {
     if (!closed_ && !std::exchange(writing_, true)) start_task(write_all(Tally(api_.answers_owed)));
   }
@@ -238,14 +253,14 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   ApiContext& api_;
   std::shared_ptr<Caller> caller_;
   WebSocket socket_;
-  StreamWriter writer_{*caller_, socket_, [this] { flush(); }};
+  StreamWriter writer_{*caller_, socket_, [this] { probe_if_wanted(); }};
   Permit permit_;
   Outbox outbox_;
   Tally waiting_picture_;
   std::optional<int64_t> last_seq_, started_seq_;
   size_t resolving_ = 0;
   std::map<int64_t, std::pair<Tally, Tally>> under_way_;  // Started, and not ended.
-  bool writing_ = false, closed_ = false, watching_ = false;
+  bool writing_ = false, closed_ = false, watching_ = false, awaits_quiet_ = false;
   std::unique_ptr<FrameStream> frames_;
 };
 

@@ -24,6 +24,9 @@ constexpr size_t kQuickRoundBytes = 32 << 10;
 constexpr Duration kNotReading = 300ms;
 // A frame that seems slower than this more likely waited for a client that was busy, so the link is probed again.
 constexpr double kLeastLikelyBytesPerS = 0.8 * kSlowestBytesPerS;
+// On a link that seems slower than this, a request may be refused. So many probes may try to show that it is not.
+constexpr double kDoubtfulBytesPerS = 3 * kSlowestBytesPerS;
+constexpr int kMostRepeats = 3;
 constexpr size_t kMostTransfers = 8;
 constexpr uint64_t kFirstPing = 2;
 
@@ -92,6 +95,16 @@ void StreamWriter::doubt() {
   if (now < doubted_ + kDoubtPeriod || probe_) return;
   doubted_ = now;
   if (caller_.forget_if_doubtful()) probe_.emplace();
+}
+
+bool StreamWriter::owes_probe() const {
+  return !probe_ && repeats_ < kMostRepeats && !caller_.has_timed_frame() &&
+         caller_.time_on_link(static_cast<size_t>(kDoubtfulBytesPerS)) > 1s;
+}
+
+void StreamWriter::probe_again() {
+  ++repeats_;
+  probe_.emplace();
 }
 
 Async<> StreamWriter::await_probe(const FrameRequest& request, Time arrived) {

@@ -31,6 +31,9 @@ class StreamWriter {
   Async<> probe();
   // A client that is thought too slow gets refusals, which would never correct the thought.
   void doubt();
+  // Whether the link seems narrow by a probe alone, which may have met a busy client or the gateway's own traffic.
+  bool owes_probe() const;
+  void probe_again();
 
   // Waits a moment for a probe, if the request could be refused for what is not known of the link.
   Async<> await_probe(const FrameRequest& request, Time arrived);
@@ -62,6 +65,7 @@ class StreamWriter {
   uint64_t pings_ = 0;
   bool has_frame_after_pings_ = false;  // So their pongs do not show that the link is free.
   std::optional<PingProbe> probe_{std::in_place};
+  int repeats_ = 0;
   Time doubted_, probed_again_;
 };
 

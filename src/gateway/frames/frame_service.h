@@ -22,6 +22,9 @@ class FrameService : public FrameSource, private SchedulerHost {
 
   std::unique_ptr<FrameStream> open(const std::string& user, FrameSink& sink) override;
   double link_bytes_per_s() const override { return scheduler_.fleet().link.bytes_per_s(); }
+  bool is_link_busy() const override {
+    return scheduler_.fleet().link.is_full(Clock::now()) || scheduler_.pngs_sent_by() > Clock::now();
+  }
   void find_timesteps_with(ReaderAhead::FindTimestep find) { reader_ahead_.find_timesteps_with(std::move(find)); }
 
  private:

@@ -44,6 +44,8 @@ class FrameSource {
 
   // What the gateway can take in, as measured.
   virtual double link_bytes_per_s() const = 0;
+  // Whether frames fill it just now, either way.
+  virtual bool is_link_busy() const = 0;
 };
 
 }  // namespace dlvr
