@@ -18,11 +18,6 @@ constexpr double kLongStripeSeconds = 0.1;
 // A long task sends its stripes as it goes, so that its link works while it draws.
 constexpr size_t kProgressBytes = 48 << 10;
 
-// Waking the event loop costs as much as a small task, and the next order will wake it anyway. So while more drawing
-// follows, a few small results wait so long, unless their time is nearly up.
-constexpr Duration kAnswersGather = std::chrono::milliseconds(80), kHurriedAnswer = std::chrono::milliseconds(400);
-constexpr size_t kGatheredBytes = 32 << 10;
-
 // Drawing runs only so far ahead of the link, so that an urgent result never waits long, and memory is bounded.
 constexpr double kMostUnsentSeconds = 0.1, kLeastUnsentLimit = 64 << 10, kGreatestUnsentLimit = 8 << 20;
 
@@ -479,26 +474,10 @@ void DrawQueue::answer(Entry& entry, ResultKind kind) {
   if (uplink_.bytes_per_s > 0) uplink_.unsent_for[entry.job->requester] += result.packed.size();
   const bool is_urgent = entry.job->task.priority == Priority::urgent;
   if (uplink_.bytes_per_s > 0 && is_urgent) uplink_.urgent_for[entry.job->requester] += result.packed.size();
-  const bool can_wait = kind == ResultKind::drawn && !is_urgent && reviewed_ + kHurriedAnswer < entry.deadline;
-  answers_due_ = std::min(answers_due_, reviewed_ + (can_wait ? kAnswersGather : Duration()));
-  answer_bytes_ += result.packed.size();
   answers_.push_back({entry.job->requester, std::move(result), is_urgent});
   if (kind != ResultKind::absent || !entry.job->task.is_from_blocks()) return;
   for (const Fetch& fetch : entry.job->fetches)
     answers_.back().suspects.push_back({fetch.key.of, fetch.key.corner, fetch.key.fingerprint});
-}
-
-bool DrawQueue::has_answers() const {
-  if (answers_.empty()) return false;
-  const auto next = std::ranges::find_if(entries_, [this](const Entry& entry) { return can_draw(entry); });
-  return reviewed_ >= answers_due_ || answer_bytes_ >= kGatheredBytes || next == entries_.end() ||
-         next->job->task.priority > Priority::normal;
-}
-
-std::vector<QueueAnswer> DrawQueue::take_answers() {
-  answers_due_ = Time::max();
-  answer_bytes_ = 0;
-  return std::exchange(answers_, {});
 }
 
 HolderLoad DrawQueue::load() const {

@@ -120,9 +120,8 @@ class DrawQueue {
   // Call it now and then: time passes even when no turn ends.
   void decline_late(Time now);
 
-  // Whether any cannot wait for the end of the next turn. The others leave with them, or whenever they are taken.
-  bool has_answers() const;
-  std::vector<QueueAnswer> take_answers();
+  bool has_answers() const { return !answers_.empty(); }
+  std::vector<QueueAnswer> take_answers() { return std::exchange(answers_, {}); }
   HolderLoad load() const;
   const FetchTotals& fetch_totals() const { return fetcher_.totals(); }
   const DrawTotals& totals() const { return totals_; }
@@ -189,8 +188,6 @@ class DrawQueue {
   Entries entries_;  // By priority, then deadline, then arrival.
   Time reviewed_;    // The latest time that it was told.
   std::vector<QueueAnswer> answers_;
-  Time answers_due_ = Time::max();
-  size_t answer_bytes_ = 0;
   std::vector<std::shared_ptr<Job>> borrowing_;
   Uplink uplink_;
   SpeedMeter meter_;  // Of all threads together.

@@ -81,28 +81,6 @@ class DrawQueueTest : public testing::Test {
   std::vector<TaskResult> results;
 };
 
-TEST_F(DrawQueueTest, SmallResultsGatherForAMomentWhileMoreDrawingFollows) {
-  for (TaskId id = 1; id <= 4; ++id) add(id, 45ms, 2s);
-  std::vector<bool> are_due;
-  while (queue.has_work()) {
-    finish(queue.start_turn());
-    are_due.push_back(queue.has_answers());
-    if (are_due.back()) queue.take_answers();
-  }
-  EXPECT_THAT(are_due, ElementsAre(false, false, true, true));
-}
-
-TEST_F(DrawQueueTest, AResultThatIsUrgentOrDueSoonDoesNotWait) {
-  add(1, 45ms, 2s, Priority::urgent);
-  add(2, 45ms, 300ms);
-  add(3, 45ms, 2s);
-  for (int turn = 0; turn < 2; ++turn) {
-    finish(queue.start_turn());
-    EXPECT_TRUE(queue.has_answers());
-    queue.take_answers();
-  }
-}
-
 TEST_F(DrawQueueTest, DrawsByPriorityThenDeadlineThenArrival) {
   add(1, 100ms, 2s, Priority::background);
   add(2, 100ms, 9s);
