@@ -13,6 +13,7 @@
 #include "common/volume/effort.h"
 #include "gateway/plan/borrowing.h"
 #include "gateway/plan/colours.h"
+#include "gateway/plan/packed_rays.h"
 
 namespace dlvr {
 namespace {
@@ -172,6 +173,7 @@ PieceEstimate Assigner::estimate(const Piece& piece, const Cuts& cuts) const {
   estimate.stripes = stripes_between(estimate.first_stripe, estimate.end_stripe);
   estimate.pixels = ray_share(cuts.grid) * pixels_of_piece(estimate.pixels, largest, piece.size());
   estimate.raw_effort += kEffortPerPixel * estimate.pixels + 1;
+  estimate.pixels = packed_rays(estimate.pixels);
   return estimate;
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/volume/effort.h"
+#include "gateway/plan/packed_rays.h"
 
 namespace dlvr {
 namespace {
@@ -142,7 +143,8 @@ Cuts Cuts::no_finer_than(Level least) const {
 }
 
 double expected_bytes(const RankedView::Mark& mark, RayGrid grid, Level level, const Rates& rates) {
-  return rates[grid][level].bytes_per_pixel.factor() * ray_share(grid) * mark.added[level].pixels;
+  const auto [pieces, pixels] = mark.added[level];
+  return rates[grid][level].bytes_per_pixel.factor() * packed_rays(ray_share(grid) * pixels, pieces);
 }
 
 CutChoice choose_cuts(const RankedView& ranked_view, const Rates& rates, const CutTerms& terms) {

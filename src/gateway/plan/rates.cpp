@@ -25,7 +25,7 @@ void Correction::follow(double change) { actual_ *= std::lerp(1, change, std::mi
 Rates first_rates() {
   Rates rates;
   for (RayGrid grid = 0; grid < kRayGrids; ++grid)
-    rates[grid].fill(Rate(1, (grid == 0 ? 2.3 : 2.9) * std::pow(pitch_of(grid), 0.7)));
+    rates[grid].fill(Rate(1, (grid == 0 ? 2.1 : 2.6) * std::pow(pitch_of(grid), 0.4)));
   return rates;
 }
 
