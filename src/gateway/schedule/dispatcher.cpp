@@ -96,7 +96,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     task.time_left = due - now - fleet_.holders()[share.by.holder].round_trip;
     attempts_.push_back({id, share.by.holder, task.priority, task.stripes, task.stripes, now, share.finish, share.part,
                          task.effort, task.bytes, is_first, is_early});
-    expect_bytes(task.priority, task.bytes);
+    fleet_.link.expect(task.priority, task.bytes);
     attempts_.back().borrows = !task.lenders.empty();
     attempts_.back().borrows_voxels = !share.lenders.empty();
     attempts_.back().is_hopeless = share.is_hopeless(task.time_left, fleet_.tuning);
@@ -122,11 +122,6 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
   }
 }
 
-void Dispatcher::expect_bytes(Priority priority, double more) {
-  fleet_.link.expect(priority, more);
-  tally_.bytes_out += more;
-}
-
 uint32_t Dispatcher::urgent_tries(const Drawing& drawing, StripeMask stripes) const {
   uint32_t fewest = UINT32_MAX;
   for (StripeMask left = stripes; left; left &= left - 1) {
@@ -149,7 +144,7 @@ double Dispatcher::effort_bias() const {
 void Dispatcher::end(Attempt& attempt) {
   attempt.owed = 0;
   if (attempt.is_first) tally_.effort_out -= attempt.effort;
-  expect_bytes(attempt.priority, -std::max(attempt.bytes - attempt.bytes_seen, 0.0));
+  fleet_.link.expect(attempt.priority, -std::max(attempt.bytes - attempt.bytes_seen, 0.0));
   fleet_.loop.end(attempt.priority);
   const PieceEstimate& estimate = drawings_[attempt.drawing].estimate;
   if (const double part = attempt.part * attempt.part_seen;
@@ -272,7 +267,7 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   tally_.effort_seen += result.effort;
   tally_.effort_foreseen += part * attempt.effort;
   attempt.part_seen += part;
-  expect_bytes(attempt.priority, -std::clamp<double>(attempt.bytes - attempt.bytes_seen, 0, bytes));
+  fleet_.link.expect(attempt.priority, -std::clamp<double>(attempt.bytes - attempt.bytes_seen, 0, bytes));
   attempt.effort_seen += result.effort;
   attempt.bytes_seen += bytes;
   tally_.bytes_seen += bytes;

@@ -83,7 +83,6 @@ class Dispatcher {
   // What its first tries have come to so far.
   struct Tally {
     double effort = 0, effort_out = 0, effort_declined = 0;
-    double bytes_out = 0;  // Still expected, of any try.
     int declined = 0;
     int last_resorts_declined = 0;  // Later tries at level 3.
     Time last_result;
@@ -139,7 +138,6 @@ class Dispatcher {
   std::vector<Event> unsent_events(const std::vector<DrawingId>& ids) const;
 
  private:
-  void expect_bytes(Priority priority, double more);
   // How many are under way for whichever of these stripes has the fewest.
   uint32_t urgent_tries(const Drawing& drawing, StripeMask stripes) const;
   StripeMask left_by(DrawingId id, bool counts_doubted) const;

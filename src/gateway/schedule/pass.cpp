@@ -18,7 +18,7 @@ constexpr Duration kPause = 10ms, kDoubtStep = 15ms;
 // One try serves all the frames that have joined meanwhile.
 constexpr Duration kLatecomersPause = 300ms;
 // So that one frame cannot hold up the gateway's loop.
-constexpr int kReviewsPerTick = 32, kBlocksPerReview = 1024, kHeldOrdersPerTick = 256;
+constexpr int kReviewsPerTick = 32, kBlocksPerReview = 1024;
 // Of a pass's own work, and of its error.
 constexpr double kHedgeShare = 0.2, kSketchHedgeShare = 0.5;
 // Of the whole fleet. A sketch may take so long in all, whatever share of that is for second tries.
@@ -59,13 +59,11 @@ Pass::Pass(PassContext& frame, PassPlan plan, Terms terms, Time now)
   }
   // Holders take tasks in the order given, so the risky ones go last and displace nothing.
   std::ranges::stable_sort(plan_.assignments, {}, &Assignment::risky);
-  std::vector<HeldOrders::Held> orders;
-  for (auto& [estimate, sharing, risky] : std::exchange(plan_.assignments, {})) {
+  for (const auto& [estimate, sharing, risky] : std::exchange(plan_.assignments, {})) {
     add_slot(dispatcher_.add(estimate));
-    orders.push_back({slots_.back().planned, std::move(sharing), dispatcher_.assigner().bytes(estimate)});
+    dispatcher_.order(slots_.back().planned, sharing, false, now);
+    if (sharing.shares.empty()) troubled_.insert(slots_.size() - 1);
   }
-  if (!terms.is_sketch) orders = held_.sort_out(std::move(orders), times_.rescue(), now);
-  for (const HeldOrders::Held& order : orders) order_first(order.drawing, order.sharing, now);
   for (const Slot& slot : slots_) {
     if (terms.has_twins)
       order_twin(slot.planned, dispatcher_.drawing(slot.planned).estimate.stripes, plan_.priority, now);
@@ -80,17 +78,6 @@ void Pass::add_slot(DrawingId planned) {
   slot_of_.push_back(slots_.size());
   slots_.emplace_back(planned).by_level[dispatcher_.drawing(planned).estimate.finest] = planned;
   ++open_slots_;
-}
-
-void Pass::order_first(DrawingId id, const Sharing& sharing, Time now) {
-  const auto has_failed = [&](const Share& share) {
-    return frame_.fleet.holders()[share.by.holder].standing == Standing::failed;
-  };
-  if (sharing.shares.empty() || std::ranges::any_of(sharing.shares, has_failed)) {
-    troubled_.insert(slot_of_[id]);
-  } else {
-    dispatcher_.order(id, sharing, false, now);
-  }
 }
 
 void Pass::close(SlotId id) {
@@ -117,11 +104,6 @@ void Pass::lose(HolderId holder, Time now) {
 }
 
 void Pass::tick(Time now) {
-  for (int orders = 0; orders < kHeldOrdersPerTick; ++orders) {
-    const std::optional<HeldOrders::Held> next = held_.take(dispatcher_.tally().bytes_out, times_.rescue(), now);
-    if (!next) break;
-    order_first(next->drawing, next->sharing, now);
-  }
   // After a stall of its own, the gateway has yet to read what holders have sent.
   if (now - std::exchange(ticked_, now) > 4 * kDoubtStep && now > begun_)
     next_doubt_ = std::min(now + 2 * kDoubtStep, times_.last_chance());

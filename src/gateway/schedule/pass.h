@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "gateway/schedule/held_orders.h"
 #include "gateway/schedule/picture.h"
 
 namespace dlvr {
@@ -77,7 +76,6 @@ class Pass {
   bool is_cheap_sketch() const;
   double surprise() const;
   void add_slot(DrawingId planned);
-  void order_first(DrawingId id, const Sharing& sharing, Time now);
   DrawingId add_backup(SlotId id, Level level, const PieceEstimate& estimate);
   void close(SlotId id);
   void note_change(DrawingId id);
@@ -100,7 +98,6 @@ class Pass {
   const Time begun_;
   Duration round_trip_{};  // The longest of its plan.
   Dispatcher dispatcher_;
-  HeldOrders held_{frame_.fleet.link, plan_.priority};
   std::deque<Slot> slots_;
   std::vector<SlotId> slot_of_;  // By DrawingId.
   std::set<SlotId> troubled_;    // Those with no drawing that can be counted on, the most important first.
