@@ -86,7 +86,7 @@ Whole regions seemed cheap, came late and were ordered again, and splitting one 
 The last row is a loss here, and we keep it. A real task has costs that do not shrink with it, such as a seek, and these runs have none. After many tasks of one block, a whole region would have seemed 512 times too dear, and frames would have been refused.
 A fit of both terms by each holder would be better. The simulator's reading is in proportion to the blocks by construction, so it flatters this change. **It has not been timed on real holders with large blocks.** One run of 30 frames on nine, with blocks of 128³, refused none.
 
-## On real nodes, no gain has been shown
+## On real nodes
 
 We ran the quarter of the crowd again, on eight cores of a machine that was building and testing. No run had a violation, a refusal or a hole.
 
@@ -98,7 +98,14 @@ We ran the quarter of the crowd again, on eight cores of a machine that was buil
 | 7 | new | 12.7 / 22.3 | 1,015; 579 | 2.8 | a load of 177, and compilers on those eight cores just afterwards |
 
 The simulator promises 2 dB of median here. Holders yield to other programs, and in the last run the fastest used 53% of their allowance where they had used 88%. So these runs show neither a gain nor that there is no loss.
-The new builds also have other changes. **Time them in turn on an idle machine before trusting the tables above.**
+The new builds also have other changes.
+
+The whole fleet was later timed in turn at 40 frames a second, on a quiet machine without AVX-512. The median gained 1.6 to 3.4 dB, and first pictures came up to 90 ms later.
+
+| seeds 30721 to 30723 | headline, dB | median | first picture, p95, ms | drag, p95 |
+|---|---|---|---|---|
+| `1649f911` | 19.7, 22.5, 23.2 | 27.5, 29.1, 29.7 | 382, 343, 350 | 258, 247, 247 |
+| `c80aad92`, which has this page's changes among others | 23.2, 23.3, 23.6 | 30.9, 31.9, 31.3 | 392, 399, 443 | 274, 264, 284 |
 
 ## Tried and left
 
@@ -130,4 +137,4 @@ Each still writes its whole file. This was tested, and not timed.
 - At 100 frames a second, three quarters of a pass's cost is its tasks, and regions decide how many those are. Larger regions for small blocks, or cheaper messages, would gain more than any rule here.
 - An overview's sketch still reads all of level 3. Only coarser levels can end that.
 - A pass whose last piece has no picture is still lost, for 4 frames in 100 at four times the load.
-- Planning is still on the loop, and answers are not paced.
+- Planning is still on the loop. [Feedback in a crowd](feedback-in-a-crowd.md) goes on from here.
