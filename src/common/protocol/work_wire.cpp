@@ -5,7 +5,6 @@
 #include "common/base/hash.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/figure_wire.h"
-#include "common/volume/districts.h"
 
 namespace dlvr {
 namespace {
@@ -160,10 +159,8 @@ std::vector<TreeRange> decode_scenes(const wire::Task& message, const BlockTree&
   for (size_t at = 0; at < numbers.size(); at += kNumbersPerScene) {
     const TreeRange& scene = scenes.emplace_back(decode_scene(numbers.subspan(at), tree));
     require_wire(!message.from_parts() || (scene.is_of_parts() && !region), "scene of parts");
-    require_wire(
-        !region ||
-            district_around(tree.geometry(), scenes[0].first(), region).places_at(scene.depth).contains(scene.places),
-        "region");
+    require_wire(!region || tree.region_around(scenes[0].first(), region).places_at(scene.depth).contains(scene.places),
+                 "region");
   }
   return scenes;
 }

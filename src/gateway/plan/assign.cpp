@@ -10,7 +10,6 @@
 #include "common/protocol/drawn_bytes.h"
 #include "common/protocol/frame.h"
 #include "common/protocol/task_blocks.h"
-#include "common/volume/districts.h"
 #include "common/volume/effort.h"
 #include "gateway/plan/borrowing.h"
 #include "gateway/plan/colours.h"
@@ -44,35 +43,6 @@ using PerCandidate = boost::container::small_vector<T, RegionMap::Holders::stati
 
 StripeMask stripes_between(int first, int end) {
   return end - first >= kStripePeriod ? ~StripeMask{0} : std::rotl((StripeMask{1} << (end - first)) - 1, first);
-}
-
-using Entries = std::span<const RankedView::Entry>;
-
-// Takes off the first entries, which lie in one region. In depth order, a region's blocks come together.
-Entries take_region(Entries& entries, const BlockTree& tree, Level finest) {
-  const TreeBox cube = tree.region_around(entries.front(), finest);
-  const auto end = std::ranges::partition_point(entries, [&](const TreeBox& box) { return cube.contains(box); });
-  const Entries first(entries.begin(), end);
-  entries = {end, entries.end()};
-  return first;
-}
-
-// Those that have all the regions that these blocks lie in.
-RegionMap::Holders holders_of_regions(const FleetModel& fleet, const ReadyTimestep& timestep, Entries entries,
-                                      Level finest) {
-  const BlockTree& tree = timestep.facts->tree;
-  const auto of_next = [&] {
-    const TreeBox cube = tree.region_around(take_region(entries, tree, finest).front(), finest);
-    return region_holders(fleet, timestep, finest, tree.id_of(cube));
-  };
-  RegionMap::Holders holders = of_next();
-  while (!entries.empty() && !holders.empty()) {
-    const RegionMap::Holders others = of_next();
-    if (others == holders) continue;
-    const auto lacks_it = [&](HolderId holder) { return std::ranges::find(others, holder) == others.end(); };
-    holders.erase(std::ranges::remove_if(holders, lacks_it).begin(), holders.end());
-  }
-  return holders;
 }
 
 // Holders read no leaf that lies between the rays, as the smallest and coarsest mostly do.
@@ -243,9 +213,9 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, int b
   }
   const BlockTree& tree = timestep_.facts->tree;
   for (Level region = finest; region > 0 && tree.is_uniform(); --region) {
-    const TreeBox district = district_around(tree.geometry(), TreeBox::block(piece.box.low), region);
-    if (!tree.blocks_of(district).contains(piece.box)) continue;
-    const RegionMap::Holders holders = holders_of_regions(fleet_, timestep_, entries, region);
+    const TreeBox cube = tree.region_around(TreeBox::block(piece.box.low), region);
+    if (!tree.blocks_of(cube).contains(piece.box)) continue;
+    const RegionMap::Holders holders = region_holders(fleet_, timestep_, region, tree.id_of(cube));
     found.reserve(found.size() + holders.size() + kCopies);
     for (const HolderId holder : holders) add(holder, region);
   }
@@ -346,31 +316,22 @@ Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, const Drawer
     const double read_bytes = read_share(bits) * costed_bytes(bytes, drawn_bytes);
     bricks.needs.emplace_back(tag, read_class(region, level, bits), count, count * read_bytes);
   };
-  Entries entries = ranked_view_.entries(estimate.piece);
-  while (region && !entries.empty()) {
-    const Entries own = take_region(entries, facts.tree, region);
-    std::array<double, kLevels> drawn{};
-    for (const RankedView::Entry& entry : own) {
-      const Level level = estimate.cuts.level(entry.rank);
-      drawn[level] += drawn_bytes_of(facts.geometry, entry, level);
-    }
-    for (Level level = 0; level < kLevels; ++level) {
-      if (drawn[level] > 0) add(own.front(), level, 1, drawn[level]);
-    }
-  }
-  if (region) return bricks;
-  if (may_be_large(facts.geometry, 0, estimate.finest)) {
+  const auto entries = ranked_view_.entries(estimate.piece);
+  std::array<double, kLevels> drawn{};
+  if (may_be_large(facts.geometry, region, estimate.finest)) {
     for (const RankedView::Entry& entry : entries) {
       const Level level = estimate.cuts.level(entry.rank);
-      add(entry, level, 1, drawn_bytes_of(facts.geometry, entry, level));
+      const double bytes = drawn_bytes_of(facts.geometry, entry, level);
+      drawn[level] += bytes;
+      if (!region) add(entry, level, 1, bytes);
     }
-    return bricks;
+    if (!region) return bricks;
   }
   for (Level level = 0; level < kLevels; ++level) {
     if (!estimate.counts[level]) continue;
     const double met =
         level == kCoarsest && !facts.tree.is_uniform() ? share_met(ranked_view_, estimate, facts.geometry.block) : 1;
-    add(entries.front(), level, static_cast<int>(std::ceil(met * estimate.counts[level])), 0);
+    add(entries.front(), level, region ? 1 : static_cast<int>(std::ceil(met * estimate.counts[level])), drawn[level]);
   }
   return bricks;
 }

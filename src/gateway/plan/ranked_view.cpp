@@ -7,7 +7,6 @@
 #include "common/tiles/tile_index.h"
 #include "common/view/stripe.h"
 #include "common/volume/depth_order.h"
-#include "common/volume/districts.h"
 
 namespace dlvr {
 namespace {
@@ -139,7 +138,7 @@ void RankedView::add_layers_of_regions() {
     cells.push_back({entry, entry.rank, 1, pixels, pixels});
   }
   for (Level level = 0; level < kLevels; ++level) {
-    const int edge = level ? district_edge(tree_.geometry(), level) : region_edge(block, 1) / 2;
+    const int edge = level ? region_edge(block, level) : region_edge(block, 1) / 2;
     std::vector<Cell> joined;
     for (const Cell& part : cells) {
       const TreeBox cube = part.cube.group(edge);

@@ -51,7 +51,9 @@ TaskBricks bricks_of(const Subject& subject, const Task& task) {
     return static_cast<int32_t>(uses.size() - 1);
   };
   // A region's blocks at one level share a brick, and so do a block's parts.
-  boost::unordered_flat_map<uint64_t, int32_t> of_stored;
+  std::array<int32_t, kLevels> of_region{};
+  of_region.fill(TaskBricks::kNone);
+  boost::unordered_flat_map<uint64_t, int32_t> of_block;
   // A sketch of a refined mesh lists tens of thousands of leaves between its rays. A prefetch has no stripes or view.
   const auto sieve =
       task.ids.empty() || !task.stripes ? std::nullopt : std::optional(RaySieve(subject.view, task.stripes));
@@ -60,9 +62,10 @@ TaskBricks bricks_of(const Subject& subject, const Task& task) {
     if (sieve && !sieve->may_meet(tree.bounds_of(block.box))) {
       use = TaskBricks::kNone;
     } else if (task.region || (block.box.is_part() && !task.from_parts)) {
-      const BlockId stored = task.region ? tree.id_of(tree.region_around(block.box, task.region)) : block.id;
       int32_t& shared =
-          of_stored.try_emplace(uint64_t{stored} * kLevels + block.level, TaskBricks::kNone).first->second;
+          task.region
+              ? of_region[block.level]
+              : of_block.try_emplace(uint64_t{block.id} * kLevels + block.level, TaskBricks::kNone).first->second;
       if (shared == TaskBricks::kNone) shared = add(block);
       widen(uses[use = shared].drawn, block.box, tree);
     } else {

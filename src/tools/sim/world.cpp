@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "common/volume/bundles.h"
-#include "common/volume/districts.h"
 #include "gateway/placement/placement.h"
 #include "gateway/placement/region_plan.h"
 #include "gateway/placement/region_sets.h"
@@ -54,16 +53,10 @@ void SimWorld::add_regions(const TimestepFacts& facts) {
     hosts.push_back({static_cast<HolderId>(hosts.size()), machine.group, 1 / machine.slowdown, true});
   }
   for (const RegionSet& set : region_sets(geometry, parse_region_copies(scenario.region_copies, kPartCopies))) {
-    std::map<BlockId, size_t> districts;
-    std::vector<size_t> district_of;
-    for (BlockId corner : set.corners) {
-      if (set.finest > 0) corner = facts.tree.id_of(district_around(geometry, facts.tree.leaf(corner), set.finest));
-      district_of.push_back(districts.try_emplace(corner, districts.size()).first->second);
-    }
-    std::vector<RegionPlacement> placements(districts.size());
+    std::vector<RegionPlacement> placements(set.corners.size());
     place_regions(placements, set.copies, hosts, facts.key.timestep * kLevels + set.finest);
-    for (size_t n = 0; n < district_of.size(); ++n) {
-      for (const HolderId holder : placements[district_of[n]].add) {
+    for (size_t n = 0; n < placements.size(); ++n) {
+      for (const HolderId holder : placements[n].add) {
         RegionKey& region = machines[holder].regions.emplace_back(facts.region(set.finest, set.corners[n]));
         region_copies_.emplace(holder, region);
         if (region.is_bundle()) region.bits = kPartBits;
