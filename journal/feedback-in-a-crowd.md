@@ -139,10 +139,10 @@ No run here was of the whole fleet, so none of its goals is shown to be met.
 |---|---|---|
 | 38 dB at 100 frames a second | 28 to 31 | A frame has 195 ms of holders' time, or 58 million of effort in the simulator. There 37.4 dB took passes of 69 million, besides sketches. So even free tasks would miss it, and the rays must get cheaper. |
 | 46 dB at 40 frames a second | not run | A frame has 146 million, and 45.6 dB took passes of 139 million. That leaves nothing for sketches and tasks. |
-| 60% of holders' time on rays and packing | 31 to 39%, from 20 to 30 | A task wakes a cold process at least three times, and regions fix the number of tasks. With few rays, each block is also drawn as a box of its own. |
-| 46 dB on 100 Mbit/s | 42 to 43 | Passes take over half of the link. An overview of thin shells needs every ray, which is 9 MB or 0.9 s, so of two that meet one is poor. |
+| 60% of holders' time on rays and packing | 31 to 39%, from 28 to 30 | A task wakes a cold process at least three times, and regions fix the number of tasks. With few rays, each block is also drawn as a box of its own. |
+| 46 dB on 100 Mbit/s | 42 to 43 | Passes take over half of what the link is trusted with. An overview of thin shells needs every ray, which is 9 MB or 0.9 s, so of two that meet one is poor. |
 | 120 ms of a gateway for a frame | not run in the main job | Over half of a gateway's time goes on messages, and their number has not changed. |
-| First pictures in 250 ms in a crowd | 470 to 680 | A sketch takes about 200 ms on average. It waits for the last of ten holders, each of which first ends a turn of 50 ms. |
+| First pictures in 250 ms in a crowd | 370 to 680 | A sketch takes about 200 ms on average. It waits for the last of ten holders, each of which first ends a turn of 50 ms. |
 | No step over 10 ms at 3,000 holders | not built | Planning is still on the loop. With 3,000 stand-ins the longest step was 62 ms, and second tries took four times as much of the loop as planning. |
 
 ## Wrong guesses
