@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import gc
 import io
 import itertools
 import shutil
@@ -51,6 +52,7 @@ class Routes:
         answer = self.cluster.call("GET", f"/v1/datasets/{name}")
         if status:
             assert (status, answer.status) == (2, 404), said
+            gc.collect(0)  # On Debian 13, files stay open until a refusal's garbage is collected.
             return Result(said)
         dataset = answer.json()
         return Result(said, dataset, [read_back(self.cluster, name, t) for t in range(dataset["timesteps"])])
