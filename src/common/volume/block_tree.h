@@ -48,11 +48,6 @@ class BlockTree {
   Geometry geometry(int tier) const;
   // The geometry in which the box is a block, or a group of them. A part's has half the edge.
   Geometry geometry_of(const TreeBox& box) const;
-  // For code that works only if there are no splits. It stops the process if there are any.
-  const Geometry& uniform_geometry() const {
-    DLVR_CHECK(is_uniform());
-    return geometry_;
-  }
 
   // The same tree elsewhere, as NearZero needs it.
   BlockTree moved_to(const Vec3& origin) const;
@@ -96,10 +91,6 @@ class BlockTree {
 
   // The leaves of any tier that touch this one in a face, an edge or a corner, in order of id.
   std::vector<BlockId> neighbours(BlockId id) const;
-  // Calls visit(id) for the leaves across this one's low faces, x first. Over all leaves, that gives each pair that
-  // shares a face once.
-  template <class Visit>
-  void for_each_neighbour_below(const TreeBox& leaf, Visit visit) const;
 
  private:
   // A leaf's id, or kBranch plus a place in Splits::branches, or kOutside.
@@ -152,22 +143,6 @@ void BlockTree::descend(Node node, const TreeBox& block, int tier, const IndexBo
   if (node == kOutside || is_empty(overlap(block.places_at(tier), blocks))) return;
   if (node < kBranch) return visit(node, block);
   for (int n = 0; n < 8; ++n) descend(splits_->branches[node - kBranch][n], block.child(n), tier, blocks, visit);
-}
-
-template <class Visit>
-void BlockTree::for_each_neighbour_below(const TreeBox& leaf, Visit visit) const {
-  if (!splits_) {
-    const auto id = static_cast<BlockId>(roots_.offset(leaf.at));
-    if (leaf.at[0] > 0) visit(id - 1);
-    if (leaf.at[1] > 0) visit(id - roots_.high[0]);
-    if (leaf.at[2] > 0) visit(id - roots_.high[0] * roots_.high[1]);
-    return;
-  }
-  for (int axis = 0; axis < 3; ++axis) {
-    IndexBox layer = leaf.places_at(finest_tier());
-    layer.high[axis] = layer.low[axis]--;
-    for_each_leaf_in(finest_tier(), layer, [&](BlockId id, const TreeBox& /*other*/) { visit(id); });
-  }
 }
 
 }  // namespace dlvr

@@ -58,14 +58,6 @@ void expect_same_neighbours(const PlainTree& plain, const BlockTree& tree, Block
   const Box own = plain.leaves[id].bounds;
   const auto touches = [&](const Box& other) { return other != own && shared_axes(own, other) >= 0; };
   ASSERT_EQ(tree.neighbours(id), leaves_where(plain, touches));
-  const auto lies_below = [&](const Box& other) {
-    return shared_axes(own, other) == 2 &&
-           (other.max[0] == own.min[0] || other.max[1] == own.min[1] || other.max[2] == own.min[2]);
-  };
-  std::vector<BlockId> below;
-  tree.for_each_neighbour_below(tree.leaf(id), [&](BlockId other) { below.push_back(other); });
-  std::ranges::sort(below);
-  ASSERT_EQ(below, leaves_where(plain, lies_below));
 }
 
 void expect_same_leaf_at(const PlainTree& plain, const BlockTree& tree, const Vec3& point) {
