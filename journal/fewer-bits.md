@@ -120,7 +120,7 @@ Other fields had 512³ voxels on nine holders, with disks of 10 MB/s, 5 MB of ca
 | only shells, five times as thin | 13.4 / 15.8 | 14.2 / 29.0 | 4 |
 | log-normal noise with Kolmogorov's spectrum | 16.4 / 27.4 | 31.6 / 44.4 | 4 |
 
-Only one reached 38 dB. The thin shells kept the processors busy and left the disks idle. The noise fills every tile, so its disks were three quarters busy. The signed field's worst frames took 4 bits where 6 were due.
+Only one reached 38 dB, and [other fields](other-fields.md) has what came of that. The thin shells kept the processors busy and left the disks idle. The noise fills every tile, so its disks were three quarters busy. The signed field's worst frames took 4 bits where 6 were due.
 These runs came before the bound for thin layers. A later build had 38.1 dB for that field, and 40.8 with both the bound and bricks of half-words, when none of its eight worst frames was of shells with 4 bits.
 
 ## In turn against 0.5.0
