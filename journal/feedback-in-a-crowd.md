@@ -3,7 +3,7 @@
 ## The problem
 
 At 100 frames a second the median was 25 dB, and with gateways on 100 Mbit/s it was 37. [We blamed the cost of a task](sketches-in-a-crowd.md), and set out to make tasks fewer and cheaper.
-That gained little. The large losses were in three rules that fed on their own results: second tries, the link's figure, and its price.
+That gained little. More was lost in three rules that fed on their own results: second tries, the link's figure, and its price.
 
 ## How it was measured
 
@@ -26,13 +26,19 @@ Each second try costs an order and a cancel, and that makes more work overdue. T
 | before, again | 18.6 / 26.4 | | | 578 |
 | Next after that: patience grows with the price, unless the holder has slowed | 20.4 / 30.6 | 283; 319 | 10.8 | 482 |
 | That, and `target:0.2` | 22.0 / 30.7 | 296; 334 | 10.3 | 474 |
-| **As kept**, cold | 22.9 / 30.9 | 277; 304 | 10.5 | 520 |
+| One factor for all, cold | 22.9 / 30.9 | 277; 304 | 10.5 | 520 |
 
 With no second tries at all, 94 passes of 540 were lost to holes. A fixed patience would slow an idle cluster's recovery, and a price is just what says that a second try harms others.
-The fifth row grew it by 0.5 for each unit of the price's logarithm, and by 0.15 for sketches. We kept one factor of 0.2.
+The fifth row grew it by 0.5 for each unit of the price's logarithm, and by 0.15 for sketches. The last has 0.2 for both.
 
-**Another seed did not bear this out.** On seed 21 the old program had 19.1 / 28.1, and the new one 17.9 / 28.2, with first pictures at 685 ms for 487. The machine was slower in the second run: the catalog's steady work took 23% longer.
-That may hide a gain, but does not prove one.
+**Fresh seeds gained far less.** They compare `c80aad92` with all of this page. The machine was slower in both runs of the new program, going by the catalog's steady work, which may hide some gain.
+
+| after 4 s | worst 5% / median, dB: old | new | first picture, p95, ms: old | new | the catalog's time, new over old |
+|---|---|---|---|---|---|
+| seed 21 | 19.1 / 28.1 | 17.9 / 28.2 | 487 | 685 | 1.23 |
+| seed 22, cold | 21.4 / 28.8 | 20.6 / 30.7 | 363 | 527 | 1.13 |
+
+So the median gains 0 to 4 dB, and the worst frames are not shown to gain. First pictures came later in both, to save two tasks a sketch. So sketches have their old patience again. **That last step was not timed.**
 
 `target` stays at 0.3. With 0.2 the simulator gains 0.5 dB of headline at 40 frames a second, and loses 1.1 of median.
 
@@ -108,7 +114,7 @@ No function of the loop has 2%. A message takes ten times as long as in a warm p
 
 | change | result |
 |---|---|
-| Touching less for each order and answer (`65239c75`), and fewer second tries, together | The loop's share was 36 to 45% in three runs before, and 29 to 33% in five after. The first was not timed alone; the functions that it spares had about 4%. |
+| Touching less for each order and answer (`65239c75`), and fewer second tries, together | The loop's share was 31 to 45% in four runs before, and 28 to 33% in six after. The first was not timed alone; the functions that it spares had about 4%. |
 | Small results wait up to 80 ms for the loop's next wake-up (committed and reverted) | The loop's share was 28.8% before and 28.7% after. |
 | Huge pages for the heap | 24.7 dB against 23.0 and 24.1, cold. Not kept. |
 | Planning with tasks 1.8 times as dear | 28.2 against 30.6, beside twice as many compilers. Not kept. |

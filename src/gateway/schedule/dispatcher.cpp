@@ -15,7 +15,7 @@ constexpr size_t kMostSought = 512;
 // A second try ends a pass sooner only when little else of it is out.
 constexpr double kTailShare = 0.2;
 // On a busy fleet most work is overdue, and second tries would make the rest later still. So the dearer holders are,
-// the longer it is waited for, unless its holder has fallen silent or slowed down by this factor.
+// the longer detail is waited for, unless its holder has fallen silent or slowed down by this factor.
 constexpr double kPatiencePerLogPrice = 0.2, kSlowedBy = 3;
 // Of a frame's time. Work that is not urgent may be overdue for so much longer.
 constexpr double kSlackShare = 0.15;
@@ -192,7 +192,8 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(bool is_cheap, Time rescue, Tim
   const double patience =
       (1 + tuning.patience) *
       (is_cheap || (is_sketch_ && times_.is_hurried()) || tally_.effort_out <= kTailShare * tally_.effort ? 1 : 2);
-  const double dearth = times_.is_hurried() ? 1 : 1 + kPatiencePerLogPrice * fleet_.prices.log_price(kHolders);
+  const double dearth =
+      is_sketch_ || times_.is_hurried() ? 1 : 1 + kPatiencePerLogPrice * fleet_.prices.log_price(kHolders);
   const auto slack =
       kSlackShare * (times_.finish - times_.arrived) + from_seconds(fleet_.link.backlog_s(Priority::normal, now));
   const auto is_overdue = [&](const Attempt& attempt) {
