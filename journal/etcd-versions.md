@@ -53,7 +53,12 @@ Of about 290 tests, all passed on 3.5.16 but one with a time limit, which ran be
 In both, old images have outvoted a member whose log is longer than the new leader's. The leader then tries to send it a snapshot, has none, and stops with `need non-empty snapshot`. Those series make one every 100 entries, and the test's log is shorter.
 With 120 writes before them, both cases pass on 3.6.18. So it takes a catalog that has next to nothing in it.
 
-Three upgrades from 3.4.23 through all four later versions, under uploads, lost nothing. In each step a member was emptied, two were killed soon after each start, and once all five were. [Five members of 12.7 GB](large-catalogs.md#five-members-at-full-size) went from 3.4 to 3.6.
+Ten of the scripted fault cases, on restores, old images, cold starts and a distant member, were right on 3.5.16 and on 3.6.18. One, `restore_answers_for_deleted_dataset`, first got no gateway within 60 s on either, on two overloaded cores.
+It was right in all six later runs, and the first ones' logs were gone, so the load is only the likely cause. An eleventh, `power_cut_leaves_three_voters`, waits for its old fault, which did not come. The other cases were not run on these versions.
+
+A cluster that 0.5.0 had made went through all the versions with `dlvr down` and `dlvr up`, and both skipped steps were refused.
+
+Three upgrades from 3.4.23 through all four later versions, under uploads, lost nothing. In each step a member was emptied, one or two were killed soon after each start, and once all five were. [Five members of 12.7 GB](large-catalogs.md#five-members-at-full-size) went from 3.4 to 3.6.
 
 ## The private log stays
 

@@ -116,7 +116,7 @@ The question that one machine has no room for: with twenty fields, does a member
 It cannot be brought under etcd's advice of 8 GiB without loss. That would be 109 bytes a block, and the packed summaries alone take 106 to 123, beside 30 of homes and hashes.
 
 Five machines of 4 cores and 16 GB, and one for the filler and a gateway. Their network was a tunnel, capped at 1 Gbit/s with a round trip of 40 ms once the catalog was full. These are **single runs.**
-The filler now gives blocks their hashes, which it had left out. It took 20 minutes on etcd 3.4.23. Each file then had 12.7 GB, and each member 4.2 to 4.6 GB of memory besides.
+The filler now gives blocks their hashes, which it had left out. It took 20 minutes on etcd 3.4.23. Each file then had 12.7 GB, and each member 4.4 to 4.8 GB of memory besides.
 
 | step | writes of 20 kB meanwhile | until it votes | its peak memory and folder |
 |---|---|---|---|

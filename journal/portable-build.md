@@ -39,11 +39,15 @@ Holders joined as user 1234 in roots of Debian 11.11 and 13.8, and in an empty o
 ## Debian 13
 
 It has Boost 1.83, as Ubuntu 24.04 does, so the list of packages gives both. Ubuntu's archive could not be reached, so nothing was built there and no name was checked against it. g++ 14 needed one more `#include`.
-Its Python libraries showed two bugs in the client, and two in the tests:
+Its Python libraries showed two bugs in the client, and three in the tests:
 
 - HDF5 1.14 gives any number as a chunk's size if the array has no chunk at all. The refusal of such a file lost its reason to a `MemoryError`.
 - Loading a dask array of a NetCDF file with unwritten chunks hung. One thread held HDF5's lock and wanted Python's, and another the reverse. A lock around each read was not enough, since dask's threads run on after one has found a gap. That check now runs on one thread, unless all its sources are Zarr. It may be slower for that, which was not measured.
 - zarr 3.0 ignores the setting by which the tests had it write empty chunks.
 - After a refusal, a file stays open until Python collects its garbage, and three tests wrote it again.
+- NumPy 2 lets a difference of bytes wrap, which spoiled a comparison of colours.
+
+At `0d235dfb`, in a root of 13.8, `scripts/demo` works and every target builds. **`scripts/test` was not run there as a whole.** Of its parts, nine tenths of the client's tests ran, most of the unit tests, and about 230 cluster tests, on importers, deploying and the viewer's slices.
+Every failure among those is mended. Since five faults turned up in that part, the rest may well have more.
 
 A package that was built on Debian 12 and unpacked, and `pip install` from a local git URL, each drew a frame outside the checkout. pip 23.0 wants that URL as `git+file://localhost/PATH`.

@@ -61,7 +61,7 @@ def test_a_slice_has_each_value_and_colour_where_its_scale_bar_says(browser: Bro
         script = """const [surface, right, up] = arguments;
             const [x, y] = [surface.width / 2 + right, surface.height / 2 - up];
             return [...surface.getContext('2d').getImageData(x, y, 1, 1).data]"""
-        colour = colormaps["viridis"](RAMP[16, 5, 31] / 20000, bytes=True)
+        colour = [int(byte) for byte in colormaps["viridis"](RAMP[16, 5, 31] / 20000, bytes=True)]
         assert page.run(script, page["slice"], right, up) == pytest.approx(colour, abs=5)
 
     page.set("depth", 10)
