@@ -27,3 +27,8 @@ Three cases check a holder's files with their own reader of the old packs, which
 | `outside/scrub_forgets_at_restarts` | Likewise | `test_hidden_damage.py::test_the_scrub_finds_all_damage_within_one_period` |
 | `outside/repair_sticks_to_a_bad_disk` | Likewise | `test_hidden_damage.py::test_copies_damaged_on_a_read_only_disk_are_made_elsewhere` |
 | `upgrading/old_backup_revokes_holders_in_use` | Its `dlvr recover` has no `--hosts`. With that it is right. | `test_generations.py::test_a_drain_that_0_3_0_ended_is_not_made_final_after_a_restore` |
+
+## A second reader
+
+A model that had written none of these lists read each outdated case beside the test that is named for it. It agreed that all are out of date, and found four tests that held less than their cases.
+For `operator/restore_after_drain` the wrong test was named. The test for `upgrading/old_backup_revokes_holders_in_use` now reads its blocks back, and `rollback/old_drains_undo_a_deletion` and `operating/stolen_holder_cannot_be_revoked` have new tests.

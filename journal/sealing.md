@@ -78,17 +78,17 @@ We ran the 73 scripted cases about losses, rollbacks, upgrades and operating. Th
 |---|---|---|
 | `rollback/backup_copies_one_members_damage` | Awaits the list. Right with an operator. | `test_operator_commands.py::test_a_backup_passes_over_damaged_members` |
 | `rollback/old_folders_after_an_empty_catalog_revive_tokens` | Likewise | `test_generations.py::test_a_catalog_that_was_left_behind_revives_no_token` |
-| `rollback/old_drains_undo_a_deletion` | Likewise | `test_generations.py::test_one_group_does_not_settle_what_was_deleted`, `test_recovery.py::test_holders_that_were_drained_since_the_backup_are_not_waited_for` |
+| `rollback/old_drains_undo_a_deletion` | Likewise | `test_hidden_datasets.py::test_drained_holders_and_an_absent_one_do_not_outvote_a_deletion` |
 | `rollback/recover_is_silent_about_an_undone_deletion` | Likewise | `test_hidden_datasets.py::test_an_older_upload_on_holders_that_were_written_off_undoes_no_deletion` |
 | `rollback/series_is_short_while_recovering`, `recorded/series_in_recovery_is_short` | Likewise | `test_recovery_gate.py::test_a_series_is_whole_or_put_off_throughout_a_recovery`, `test_all_timesteps_are_all_or_none` |
 | `recorded/live_dataset_is_called_deleted` | Likewise | `test_recovery_gate.py::test_a_series_is_whole_or_put_off_throughout_a_recovery`, `test_a_pinned_dataset_is_not_called_deleted` |
 | `upgrading/restore_revives_spent_write_offs` | Its `dlvr recover` has no `--hosts`. Right with an operator. | `test_generations.py::test_write_offs_that_had_ended_do_not_come_back` |
 | `rollback/running_gateway_hides_a_rollback` | With an operator its first round is right, and its second uploads to the sealed dataset. | `test_small_rollbacks.py`, `test_sealing.py::test_a_gateway_that_starts_late_brings_no_second_loss` |
 | `rollback/load_across_a_rollback_loses_a_block` | Uploads to the sealed dataset | `test_small_rollbacks.py`, `test_sealing.py::test_a_known_loss_awaits_the_operator_and_seals` |
-| `operator/restore_after_drain` | Awaits the list | `test_recovery.py::test_blocks_that_were_moved_since_the_backup_are_readable_though_their_holders_are_full` |
+| `operator/restore_after_drain` | Awaits the list | `test_recovery.py::test_blocks_that_were_moved_since_the_backup_are_readable_though_their_holders_are_full`, `test_holders_that_were_drained_since_the_backup_are_not_waited_for` |
 | `operating/drain_after_restore_loses_blocks` | Its drain awaits the list. | `test_drain.py::test_copies_that_a_restored_catalog_has_elsewhere_are_moved_first` |
 | `operating/member_missed_the_restore`, `operating/second_restore_is_overwritten` | Their loads await the list. | `test_catalog.py::test_members_that_missed_a_restore_join_the_restored_catalog` |
-| `operating/stolen_holder_cannot_be_revoked` | Likewise | `test_sessions.py::test_a_restore_lets_no_lost_key_back_in`, `test_a_holder_that_has_never_joined_can_be_revoked` |
+| `operating/stolen_holder_cannot_be_revoked` | Likewise | `test_sessions.py::test_a_restore_lets_no_lost_key_back_in`, `test_generations.py::test_a_holder_that_joined_since_the_backup_is_revoked_while_it_is_off` |
 
 `operating/up_after_interrupted_first_up` found a real bug: a first `dlvr up` waited for a recovery that only the operator could end. It now says so, and returns.
 

@@ -3,13 +3,15 @@
 from __future__ import annotations
 
 import shutil
+import ssl
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from catalog_records import lose_catalog, records
 from harness import Cluster, StartCluster, dlvr, wait_for
-from node_protocol import field
+from node_protocol import call, field
 from record_release import DRAINED
 from test_forgetful_catalog import (
     SERIES,
@@ -24,9 +26,9 @@ from test_forgetful_catalog import (
 )
 from test_recovery import await_recovery, write_off
 from test_unheard_holders import NO_REPAIR
-from test_upgrade import RELEASES, fill_holders
+from test_upgrade import RELEASES, expect_all_blocks, fill_holders
 from test_void_tokens import verdicts_on
-from uploads import Noise, status_of
+from uploads import Noise, copies_on, status_of
 
 
 def memory_of(cluster: Cluster) -> bytes:
@@ -148,6 +150,25 @@ def test_a_drain_that_0_3_0_ended_is_not_made_final_after_a_restore(
     only_these_run(cluster, cluster.holders)
     await_recovery(cluster)
     cluster.run("drain", "--cancel", DRAINED)
+    assert cluster.revoked() == []
+    expect_all_blocks(cluster, np.load(tmp_path / "values.npy"))
+
+
+def test_a_holder_that_joined_since_the_backup_is_revoked_while_it_is_off(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.up("--holders", 4)
+    *others, stolen = cluster.holders
+    stolen.kill()
+    cluster.run("keys revoke", stolen.id)
+    restore(cluster, others)
+    cluster.run("keys revoke", stolen.id)
+    await_recovery(cluster)
+    stolen.restart()
+    with pytest.raises((ConnectionError, ssl.SSLError)):
+        call(cluster.gateways[0], stolen, "Ping")
+    Noise(cluster).put_all()
+    assert copies_on(cluster, stolen) == 0
 
 
 def test_a_catalog_that_was_left_behind_revives_no_token(start_cluster: StartCluster) -> None:

@@ -16,7 +16,7 @@ from node_protocol import field
 from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
 from test_recovery import await_recovery, datasets_of, write_off
 from test_unheard_holders import NO_REPAIR
-from uploads import Noise, block_bytes_on, meanwhile, status_of
+from uploads import Noise, block_bytes_on, copies_on, meanwhile, status_of
 
 
 def hidden_names(cluster: Cluster) -> list[str]:
@@ -357,3 +357,19 @@ def test_old_images_answer_for_no_deleted_dataset_while_the_holders_are_asked(
             holder.restart()
         wait_for(lambda: 401 in statuses, "the sign of a loss, which voids the token")
     assert 200 not in statuses
+
+
+def test_drained_holders_and_an_absent_one_do_not_outvote_a_deletion(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=9)
+    gone, staying = cluster.holders[:3], cluster.holders[3:]
+    for holder in gone:
+        cluster.run("drain", holder.id)
+        holder.wipe()
+    Noise(cluster, side=1, seed=1).put_all()
+    cluster.back_up(cluster.dir / "old.db")
+    next(holder for holder in staying if copies_on(cluster, holder)).kill()
+    cluster.run("dataset delete", "noise")
+    successor = Noise(cluster, side=1, seed=2).put_all()
+    restore(cluster, staying)
+    await_recovery(cluster)
+    successor.assert_reads_back()
