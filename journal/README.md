@@ -34,8 +34,13 @@ One page for each key design decision: the problem, the options with their numbe
 | | [fewer-bits](fewer-bits.md) | How few bits of a voxel does a view need, and how are they stored? |
 | | [cold-bricks](cold-bricks.md) | How near can a cold block come to its roofline? |
 | | [cache-of-parts](cache-of-parts.md) | How does a close view get more than three holders? |
+| | [other-fields](other-fields.md) | What holds back thin shells, narrow ranges and turbulence? |
 | | [drawing-any-box](drawing-any-box.md) | How are parts and refined leaves ranked and drawn? |
+| | [frames-of-a-mesh](frames-of-a-mesh.md) | What kept frames of 100,000 leaves coarse, and which goals for meshes are met? |
 | | [sketches-in-a-crowd](sketches-in-a-crowd.md) | What do a crowd's holders spend their time on? |
+| | [feedback-in-a-crowd](feedback-in-a-crowd.md) | What do second tries and narrow links cost a busy cluster? |
+| | [bad-days](bad-days.md) | What do restarts and repair cost frames? |
+| | [starting-a-gateway](starting-a-gateway.md) | How does a gateway start among 3,000 holders? |
 | | [error-budget](error-budget.md) | How is the margin of one level shared? |
 | | [beams](beams.md) | How much can neighbouring rays share? |
 | | [partial-images](partial-images.md) | How are they packed, and how precisely? |
@@ -67,10 +72,12 @@ One page for each key design decision: the problem, the options with their numbe
 | | [catalog](catalog.md) | What goes in etcd, and how does repair avoid races? |
 | | [evidence](evidence.md) | What may destroy a copy, and who checks the catalog? |
 | | [large-catalogs](large-catalogs.md) | How do twenty fields fit into the catalog and the gateways? |
+| | [etcd-versions](etcd-versions.md) | Which etcd may take over a catalog, and what did 3.6 break? |
 | | [recovery](recovery.md) | How is a lost catalog rebuilt? |
 | | [recovering](recovering.md) | What is enough to trust a catalog after a cold start? |
 | | [generations](generations.md) | What proves, after a loss, what was saved and what was deleted? |
 | | [sealing](sealing.md) | How does a recovery do without weighing evidence? |
+| | [scripted-cases](scripted-cases.md) | Has any scripted fault come back? |
 | | [breaking-the-seal](breaking-the-seal.md) | What did an hour of restores and power cuts find? |
 | | [hidden-deletions](hidden-deletions.md) | What may a recovered deletion do? |
 | | [two-witnesses](two-witnesses.md) | What is one holder's word worth? |
@@ -88,6 +95,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [sessions](sessions.md) | Which gateways must a revocation wait for? |
 | | [secrets-without-dates](secrets-without-dates.md) | Which of two admin tokens is the newer, and must anyone know? |
 | users | [ingest](ingest.md) | How do volumes get in? |
+| | [passing-blocks-on](passing-blocks-on.md) | How does each byte leave the source only once? |
 | | [loading](loading.md) | What kept loading from the links' speed? |
 | | [sharing-a-gateway](sharing-a-gateway.md) | What may one user take of a gateway? |
 | | [exact-expressions](exact-expressions.md) | How do logarithms agree with NumPy, and when is float32 too narrow? |
