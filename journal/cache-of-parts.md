@@ -144,6 +144,18 @@ It loses next to no pieces, so it shows 1 dB of a gain that was 8. The smaller g
 Two more results came of these runs. Holders with `--memory 500MB` peaked at 163 MB, and those with 1 GB at 403.
 And a pass was given up because the twins and retries of four open pieces counted as eight last resorts. That now takes a quarter of its pieces to be open.
 
+## In turn against 0.5.0
+
+Each run had a quiet machine to itself, without AVX-512, and began straight after loading. No frame was late or refused. Two seeds of three reach 40 dB. We did not get the frames of the third, so why it has 37 is not known.
+
+| seeds 30731 to 30733 | headline, dB | median | frames under 30 dB, % | first picture, p95, ms | seconds that the cores waited for their host | the whole run with its loading, s |
+|---|---|---|---|---|---|---|
+| `1649f911` | 20.5, 24.1, 21.7 | 41.4, 47.6, 39.4 | 17.5, 5.8, 12.5 | 135, 100, 108 | 3, 1, 1 | 264, 201, 207 |
+| `459b65a5`, on seeds 20521 to 20523 | 27.7, 25.8, 35.5 | 48, 46.3, 48 | | 117, 131, 93 | 1, 429, 1 | |
+| `e13cbe9b` | 37.0, 43.7, 42.1 | 48, 48, 48 | none | 108, 110, 91 | 1, 1, 1 | 307, 278, 287 |
+
+The runs take 40 to 80 s longer, probably since the slowed holders build their cache before the loader returns.
+
 ## Borrowing, once more
 
 With those cures, 0.5 to 1% of the tasks borrow, and switching it off cost 1.0 dB in one pair, which is about the noise. **For large blocks it no longer earns its lines.**

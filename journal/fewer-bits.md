@@ -142,6 +142,8 @@ A later run, at about `48cf2893` with one timestep, a third of the cache and AVX
 
 ## Playback
 
+In turn against 0.5.0 and without AVX-512, on seeds 20631 to 20633, `c80aad92` had headlines of 17.4, 48 and 48 dB, against 19.2, 19.0 and 18.8. Its medians were 48, against 32.0, 29.7 and 28.2.
+
 Twelve cold timesteps ran on seven seeds at about `48cf2893`, with the whole cluster on two shared cores. Every frame but the first had 48 dB. The first had 21.5, 32.6, 37.4, and four times 48.
 No holder has measured its disk by then, so the first pass is planned for 0.1 s and takes over 1. If a quarter of it is handed back, its smaller successor is planned as blindly: in the worst run it left 66 of 109 blocks at level 3.
 A holder would have to probe its disk, past the system's cache, when it starts. That was not built.

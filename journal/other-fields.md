@@ -123,3 +123,12 @@ On the large fleet, its four worst frames are such shells too, and the cache of 
 Every brick is then still to be read and decoded into fresh pages. That took 32 ms a frame beside 29 for the rays, on busy cores, which is about three times what a holder guesses before it has measured.
 So the first frames bought full detail, were expected by 0.2 to 0.5 s and came at 1.7, and the next ones met a high price. Three seconds are 5% of a run of 60.
 Decoding small bricks while the holders are idle, as far as the cache has room, should remove this. It would gain nothing for data that outgrows the caches, and was not built. Our one run on 600 holders was spoilt by a machine that ran out of memory.
+
+Before this page's changes, the whole main job was timed in turn against 0.5.0, without AVX-512. Every median was 48 dB, and no frame was late or refused. The goal of 44 dB is missed by 5 to 10.
+
+| seeds 30711 to 30713 | headline, dB | first picture, p95, ms | seconds that the cores waited for their host |
+|---|---|---|---|
+| `1649f911` | 31.7, 35.8, 32.1 | 279, 231, 291 | 13, 281, 262 |
+| `c80aad92` | 38.7, 36.6, 33.8 | 240, 244, 239 | 29, 166, 87 |
+
+An earlier build, `76c4a231`, once had 43.8 dB with AVX-512 at this load, and `d930ad68` had 31.6 at four times the load.
