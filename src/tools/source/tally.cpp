@@ -28,12 +28,16 @@ class TalliedSource final : public VolumeSource {
   std::shared_ptr<VoxelTally> tally_;
 };
 
-// The zeros, and the values that are finite.
-DLVR_ALSO_FOR("avx2") std::pair<int, int> count_in(std::span<const float> row) {
+struct RowCounts {
+  int zeros, with_data;
+};
+
+// It calls no constructor, since clang 19 leaves out those that only such a function needs.
+DLVR_ALSO_FOR("avx2") RowCounts count_in(const float* row, int size) {
   int zeros = 0, with_data = 0;
-  for (const float value : row) {
-    zeros += value == 0 ? 1 : 0;
-    with_data += std::isfinite(value) ? 1 : 0;
+  for (int n = 0; n < size; ++n) {
+    zeros += row[n] == 0 ? 1 : 0;
+    with_data += std::isfinite(row[n]) ? 1 : 0;
   }
   return {zeros, with_data};
 }
@@ -60,7 +64,7 @@ void VoxelTally::add(const IndexBox& box, std::span<const float> values) {
     int64_t zeros = 0, with_data = 0;
     for (int32_t z = own.low[2]; z < own.high[2]; ++z) {
       for (int32_t y = own.low[1]; y < own.high[1]; ++y) {
-        const auto [row_zeros, row_with_data] = count_in(values.subspan(box.offset({own.low[0], y, z}), own.size(0)));
+        const auto [row_zeros, row_with_data] = count_in(&values[box.offset({own.low[0], y, z})], own.size(0));
         zeros += row_zeros;
         with_data += row_with_data;
       }
