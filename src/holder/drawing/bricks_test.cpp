@@ -296,7 +296,8 @@ TEST_F(SmallBricksTest, OneStepReadsManyAndTheTiniestAreKeptOnlyDecoded) {
       EXPECT_FLOAT_EQ(scene.bricks.at(n)->voxels.at({16 * n >> level, 0, 0}), 16 * n + 10'101 * centre);
     }
     EXPECT_EQ(cache.used_bytes(BrickForm::coded) > 0, level == 0);
-    for (const Fetch& fetch : row_at(level)->fetches) EXPECT_TRUE(fetch.state.is_loaded());
+    const std::shared_ptr<Job> again = row_at(level);
+    for (const Fetch& fetch : again->fetches) EXPECT_TRUE(fetch.state.is_loaded());
   }
 }
 
