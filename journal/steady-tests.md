@@ -131,3 +131,9 @@ Most fault tests now share frames, as the product does. `afresh` changes the bac
 
 The test of the viewer's refusal once got a whole frame in 0.118 s, though all groups but the gateway's were 300 ms away. It had assumed that the one near holder never has a copy of every block, and now stops that holder.
 Starving the browser, the first guess, did not make it fail. Its screenshot showed the frame.
+
+## Two fields that were not apart
+
+`test_holders_leave_a_stalled_relay` failed once in its set-up, before any fault: each of 125 blocks of two fields had a holder in common. All nine holders were up.
+Shares follow measured speeds, so that happens if one holder of each group has found many idle cores while the others found less than one. **That cause is inferred,** since the logs have no speeds.
+On busy cores nine holders' speeds differed sixfold, and 2.6-fold with one core each. Both tests that load fields so now give each holder one core. They assert what they did before, and passed ten times side by side.

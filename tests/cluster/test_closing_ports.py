@@ -74,13 +74,18 @@ def test_repair_and_loads_get_past_ports_that_have_closed(start_cluster: StartCl
         cluster.run("synth", "--dataset", "nova", "--shape", 32, "--block", 16, "--wait", 0)
 
 
+# Shares follow measured speeds. A holder that finds many idle cores, while its group's others find none, would get
+# nearly every block of both fields. So each has one core.
+APART = "--set", "region_copies=0,0,0", "--set", "cluster_edge=1", "--slowdown", "1:1"
+
+
 def load_apart(cluster: Cluster) -> None:
     first, second = (Noise(cluster, side=5, name=name).put_all() for name in ("dens", "temp"))
     assert any(not {one.id for one in first.holders(n)} & {one.id for one in second.holders(n)} for n in range(125))
 
 
 def test_colours_get_past_ports_that_have_closed(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "region_copies=0,0,0", "--set", "cluster_edge=1", holders=9)
+    cluster = start_cluster(*APART, holders=9)
     with behind("drops", cluster, cluster.holders) as closed, dlvr.Client.local(cluster.dir) as client:
         load_apart(cluster)
         closed.set()
@@ -88,7 +93,7 @@ def test_colours_get_past_ports_that_have_closed(start_cluster: StartCluster) ->
 
 
 def test_holders_leave_a_stalled_relay(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "region_copies=0,0,0", "--set", "cluster_edge=1", holders=9, gateways=2)
+    cluster = start_cluster(*APART, holders=9, gateways=2)
     close_ports(cluster, cluster.holders)
     load_apart(cluster)
 
