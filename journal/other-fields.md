@@ -117,7 +117,18 @@ The disks were busy for 42 to 70% of the time on average, and 30 to 40% of that 
 With 9 bits those frames would read less and still reach about 41 dB, but the estimate rules that out. Measuring the error of rounding on a picture would cure it.
 On the large fleet, its four worst frames are such shells too, and the cache of parts is of no use to them if it has fewer bits. Their error at level 1 is also up to 5 dB more than expected.
 
-**Edges of the data.** One zoom through the field with holes was expected at 44.5 dB and had 25.6, and another run had a miss of 15 dB. Both had fewer rays and blocks at level 3. Summaries count voxels without data, but we suspect that the estimate misses how such an edge moves. It was not traced.
+**Edges of the data.** One zoom through the field with holes was expected at 44.5 dB and had 25.6, and another run had a miss of 15 dB. Both had fewer rays and blocks at level 3. We then drew 96 views of that field in blocks of 128³, without a cluster, and the same views of the same field with no gaps. Cells are expected less true dB: the mean, the most, and how many views were over 6.
+
+| | levels that should reach 44 dB | half the rays | an eighth of them |
+|---|---|---|---|
+| no gaps | +0.3, +14.7, 11 | +0.1, +9.0, 3 | +0.6, +9.4, 1 |
+| gaps | +1.4, +23.8, 14 | +2.1, +19.6, 10 | +2.1, +22.5, 7 |
+| gaps, and a block with any counts as lying on an edge (not kept) | the same | +0.6, +15.9, 4 | +0.2, +16.0, 3 |
+
+Our guess was that summaries miss how a gap moves with the level. It was wrong: their probes skip missing data as rays do, and levels are off by only 1 dB more on average.
+Rays are the larger part. The edge of the data is a sharp line even in fog, and the estimate knows only the edges of the volume and the clip box.
+The worst view of all was a zoom through an opaque layer, and had 20 dB with blocks of 32³ too, against 41 without gaps. A summary averages over probes of all directions, so it cannot tell that a view looks through a gap. We infer that this one did.
+The third row halves the number of large misses, but gained only 1 dB of 6.6 on a supernova full of small gaps, and leaves the worst view. Measuring the error on a picture that has come back would cure this and the narrow range alike.
 
 **The main job's worst frames are its first.** On the small fleet with the supernova and no close views, all 20 of the worst of 400 frames were sent in the first 4 s. The headline was 37.6 dB, and 45.2 without those seconds.
 Every brick is then still to be read and decoded into fresh pages. That took 32 ms a frame beside 29 for the rays, on busy cores, which is about three times what a holder guesses before it has measured.
