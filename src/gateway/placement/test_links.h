@@ -74,7 +74,7 @@ class LinkSimulation {
 
  private:
   static constexpr Geometry kGeometry{.shape = {4096, 4096, 4096}, .block = 256};
-  static constexpr int kMostCubesAtATime = 8;  // As docs/operating/storage.md says.
+  static constexpr int kMostCubesAtATime = 8;  // As docs/internals/placement.md says.
   static constexpr double kTickSeconds = 0.1, kPlanSeconds = 1, kRestSeconds = 3, kLongestRunSeconds = 5000;
   // Five round trips and the source's disk; a sync, a commit and a receipt.
   static constexpr double kSecondsBefore = 0.5, kSecondsAfter = 0.3;
