@@ -12,6 +12,7 @@ from test_yt import NESTED, ONLY_FINEST, in_pieces, mesh
 
 from dlvr import BadVolume, from_yt
 from dlvr.readers import yt_field
+from dlvr.readers.outputs import listed
 from dlvr.series import as_volumes, describe, describe_appended, require_chosen_grid_fits
 
 DENSITY, MASS = ("gas", "density"), ("gas", "mass")
@@ -355,3 +356,9 @@ def test_a_files_name_will_do_and_other_mistakes_are_named(tmp_path):
 def test_the_advice_for_a_refused_gradient_names_calls_that_exist():
     with pytest.raises(BadVolume, match=r"client\.voxels\(\), and upload"):
         from_yt(mesh(ONLY_FINEST), ("gas", "density_gradient_x"))
+
+
+def test_one_dataset_of_yts_is_one_output():
+    first, second = nested(1), nested(2)
+    assert listed(first) == [first]
+    assert listed([first, second]) == [first, second]

@@ -22,7 +22,8 @@ def is_pattern(path: str) -> bool:
 
 def listed(outputs: Any) -> list[Any]:
     """Paths as strings, and yt's datasets. A pattern stands for the paths that match it now."""
-    is_one = isinstance(outputs, str | os.PathLike) or not isinstance(outputs, Iterable)
+    is_dataset = hasattr(outputs, "domain_dimensions")  # Iterating over one of yt's gives its parameters' names.
+    is_one = is_dataset or isinstance(outputs, str | os.PathLike) or not isinstance(outputs, Iterable)
     found: list[Any] = []
     for output in [outputs] if is_one else outputs:
         if not isinstance(output, str | os.PathLike):
