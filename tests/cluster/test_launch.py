@@ -274,7 +274,7 @@ def test_status_names_gateways_and_leaves_out_retired_holders(start_cluster: Sta
     cluster.run("drain", "h4")
     cluster.node("h4").kill()
     shown = wait_for(lambda: "1 retired" in (text := cluster.run("status").stdout) and text, "h4 to count as retired")
-    assert f"gw0 at {cluster.gateways[0].url}" in str(shown)
+    assert f"gw0 at {cluster.gateways[0].url}" in str(shown) and "does not reach 1 holders" not in str(shown)
     assert re.findall(r"^h(\d+) ", str(shown), re.M) == [str(number) for number in range(11) if number != 4]
 
 

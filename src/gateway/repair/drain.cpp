@@ -58,7 +58,7 @@ std::string obstacle(const Context& context) {
   if (repair.copies_stuck() > 0) return "no holder can take some copies: add one, or make room";
   if (repair.copies_to_make() > 0) return {};
   if (repair.blocks_short() == 0 && context.catalog.directory().hidden.empty()) return {};
-  if (repair.blocks_short() == 0) return "a hidden dataset may have blocks with no copy left: see `dlvr hidden list`";
+  if (repair.blocks_short() == 0) return "if this lasts, a hidden dataset may lack blocks: see `dlvr hidden list`";
   if (!context.catalog.directory().is_lost) return "waiting for holders that are down";
   return "waiting for holders that are down, or for `dlvr recover`, since the catalog may have forgotten a deletion";
 }

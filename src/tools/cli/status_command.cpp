@@ -79,7 +79,7 @@ std::string remark_on(const ClusterStatus& own, const ClusterStatus& status) {
   if (own.policy.empty()) return " refuses to give its status: has it the newest keys?";
   if (!own.catalog_up && status.catalog_up) return " does not reach the catalog";
   const auto down = [](const ClusterStatus& view) {
-    return std::ranges::count(view.holders, "down", &HolderStatus::state);
+    return std::ranges::count_if(view.holders, [](auto& holder) { return holder.state == "down" && !holder.revoked; });
   };
   if (down(own) > down(status)) return fmt::format(" does not reach {} holders", down(own));
   return own.policy == status.policy ? "" : " has another policy: " + settings_in(own.policy);
