@@ -756,7 +756,7 @@ components:
         linear_width: {type: number, exclusiveMinimum: 0}
         colormap:
           type: string
-          pattern: "^((viridis|inferno|magma|plasma|coolwarm|gr[ae]y)(_r)?|#[0-9a-fA-F]{6}( #[0-9a-fA-F]{6}){1,255})$"
+          pattern: "^((viridis|inferno|magma|plasma|coolwarm|gr[ae]y)|#[0-9a-fA-F]{6}( #[0-9a-fA-F]{6}){1,255})(_r)?$"
         curve: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/Pair"}}
         layers:
           oneOf:

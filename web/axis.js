@@ -16,7 +16,7 @@ export class Axis {
 
   /**
    * Whether it lays out this style's range.
-   * @param {Pick<Style, "scale" | "range" | "linear_width">} style
+   * @param {Scaling} style
    */
   fits({ scale, range, linear_width }) {
     const isSameScale =

@@ -1,4 +1,5 @@
 import { byId, canvas, freshPen } from "./dom.js";
+import { MOST_LAYERS } from "./layers.js";
 import { LAYER_SIGMAS } from "./model.js";
 import { clamp, rounded } from "./numbers.js";
 
@@ -92,7 +93,8 @@ export class Editor {
     const { position, opacity } = this.#read(event);
     this.#model.change(({ transfer: { curve, layers } }) => {
       if (curve.length === 0 && layers.length > 0 && this.#model.axis) {
-        layers.push({ value: this.#model.axis.valueAt(position), width: layers[0].width, opacity });
+        const layer = { value: this.#model.axis.valueAt(position), width: layers[0].width, opacity };
+        if (layers.length < MOST_LAYERS) layers.unshift(layer);
       } else if (curve.length < MOST_POINTS && curve.every(([other]) => Math.abs(other - position) > LEAST_GAP)) {
         curve.splice(curve.filter(([other]) => other < position).length, 0, [position, opacity]);
       }
@@ -101,11 +103,16 @@ export class Editor {
   }
 
   /** @param {Handle} handle @param {MouseEvent} event */
-  #move({ kind, index }, event) {
+  #move(handle, event) {
+    const { kind, index } = handle;
+    if (!this.#model.view?.transfer[kind][index]) return; // It was undone in the middle of the drag.
     const { position, opacity } = this.#read(event);
     this.#model.change(({ transfer: { curve, layers } }) => {
-      if (kind === "layers")
-        return Object.assign(layers[index], { value: this.#model.axis?.valueAt(position), opacity });
+      if (kind === "layers") {
+        const [layer] = layers.splice(index, 1);
+        handle.index = 0;
+        return layers.unshift({ ...layer, value: this.#model.axis?.valueAt(position) ?? layer.value, opacity });
+      }
       const fits = position > (curve[index - 1]?.[0] ?? -1) && position < (curve[index + 1]?.[0] ?? 2);
       curve[index] = [fits ? position : curve[index][0], opacity];
     }, true);

@@ -1,7 +1,5 @@
 // Keeps what the user has set apart from what a gateway has derived, so that only the latter is ever chosen anew.
 
-import { clamp } from "./numbers.js";
-
 /** @typedef {Record<string, any>} Settings */
 
 const NESTED = ["camera", "transfer"];
@@ -76,22 +74,6 @@ export function restyled(view, changes) {
   }
   if ("layers" in changes && transfer.curve?.length === 0) delete transfer.curve;
   return { ...view, transfer, own: { ...view.own, style } };
-}
-
-/**
- * The first `count` of the layers that the user has placed. Each further one goes into the widest gap.
- * @param {Layer[]} placed @param {number} count @param {import("./axis.js").Axis} axis
- */
-export function withLayerCount(placed, count, axis) {
-  const layers = placed.slice(0, count);
-  const opacity = Math.min(...placed.map((layer) => layer.opacity || 1));
-  while (layers.length < count) {
-    const edges = [0, 1, ...layers.map(({ value }) => clamp(axis.positionOf(value), 0, 1))].sort((a, b) => a - b);
-    const gaps = edges.slice(1).map((edge, n) => edge - edges[n]);
-    const widest = gaps.indexOf(Math.max(...gaps));
-    layers.push({ value: axis.valueAt(edges[widest] + gaps[widest] / 2), width: placed[0].width, opacity });
-  }
-  return layers;
 }
 
 /**

@@ -58,10 +58,12 @@ export function addLimitField(model) {
 
 /**
  * An end that lies past the other waits, and says so, while the user goes on to that other.
- * @param {Model} model
+ * @param {Model} model @param {string} prefix Of the elements' ids.
+ * @param {(view: View) => Scaling | undefined} styleOf
+ * @param {(changes: (style: Scaling) => Partial<Scaling>) => Promise<unknown>} restyle
  */
-export function addRangeFields(model) {
-  const fields = ["low", "high"].map(input);
+export function addRangeFields(model, prefix, styleOf, restyle) {
+  const [fields, note] = [["low", "high"].map((id) => input(prefix + id)), byId(`${prefix}range-note`)];
   /** @type {(number | undefined)[]} */
   let typed = [];
   let sending = 0;
@@ -72,21 +74,23 @@ export function addRangeFields(model) {
       else setTimeout(sendUnlessTyping); // The focus has not arrived yet.
     }),
   );
-  const update = onView(model, ({ transfer: { range } }) => {
+  const update = onView(model, (view) => {
+    const range = styleOf(view)?.range;
+    if (!range) return;
     const texts = range.map((value) => formatValue(value, digitsFor(range[0], range[1])));
     fields.forEach((field, end) => {
       field.setAttribute("aria-invalid", String(end in typed));
       if (!(end in typed) && !sending) shows[end](texts[end]);
     });
-    byId("range-note").hidden = typed.length === 0;
-    byId("range-note").textContent = `Not applied yet: the picture has ${texts.join(" to ")}.`;
+    note.hidden = typed.length === 0;
+    note.textContent = `Not applied yet: the picture has ${texts.join(" to ")}.`;
   });
   const send = async () => {
     const ends = typed;
     if (ends.length === 0) return update();
     typed = [];
     sending++;
-    await model.restyle(({ range }) => ({ range: range.map((kept, end) => ends[end] ?? kept) }));
+    await restyle(({ range }) => ({ range: range.map((kept, end) => ends[end] ?? kept) }));
     sending--;
     update();
   };

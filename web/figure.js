@@ -1,7 +1,7 @@
 // The panel's controls for surfaces, cuts, colours from a second field, and transparency.
 
 import { button, byId, input, select } from "./dom.js";
-import { onSlide, onView, showInFull } from "./fields.js";
+import { addRangeFields, onSlide, onView, showInFull } from "./fields.js";
 import { lengthInView } from "./mesh.js";
 import { digitsFor, exactDigits, rounded } from "./numbers.js";
 import { addScaled, boundsOf } from "./space.js";
@@ -105,7 +105,15 @@ function towardsCamera({ azimuth_deg, elevation_deg }) {
 
 /** @param {Model} model */
 function addColourControls(model) {
-  const [field, colormap] = ["colour-by", "colour-map"].map(select);
+  const [field, colormap, scale] = ["colour-by", "colour-map", "colour-scale"].map(select);
+  addRangeFields(model, "colour-", (view) => view.colour_by, model.restyleColours.bind(model));
+  scale.onchange = () => {
+    const chosen = /** @type {Scale} */ (scale.value);
+    const canShow = (/** @type {number[]} */ [low]) => chosen !== "log" || low > 0;
+    model.restyleColours(({ range }) => ({ scale: chosen, range: canShow(range) ? range : undefined }));
+  };
+  button("colour-automatic").onclick = () =>
+    model.restyleColours(() => ({ scale: undefined, range: undefined, linear_width: undefined }));
   field.onchange = () => model.colourBy(field.value ? { dataset: field.value } : undefined);
   colormap.onchange = () => model.change(({ colour_by }) => colour_by && (colour_by.colormap = colormap.value));
   onView(model, ({ colour_by }) => {
@@ -116,6 +124,7 @@ function addColourControls(model) {
     byId("colour-row").hidden = names.length === 0 && !colour_by;
     field.value = colour_by?.dataset ?? "";
     colormap.value = colour_by?.colormap ?? "";
-    colormap.hidden = !colour_by?.colormap;
+    colormap.hidden = byId("colour-scaling").hidden = !colour_by?.colormap;
+    scale.value = colour_by?.scale ?? "";
   });
 }

@@ -28,6 +28,9 @@ export class Refusal extends Error {
  */
 export const lacksCatalog = ({ reason }) => ["from_memory", "catalog_down"].includes(reason);
 
+/** @param {{reason: string}} refusal Whether the same request would always be refused. */
+export const isBadInput = ({ reason }) => reason === "bad_request";
+
 class NotAGateway extends Error {}
 
 class FromMemory extends Error {

@@ -9,16 +9,16 @@ export function holdersInUse({ holders, blocks_counted }) {
   return holders.filter(({ revoked, copies }) => !(blocks_counted && revoked && !copies));
 }
 
-/** Knows how many holders are down, which a frame shows only if it needed them. It raises "change" and "return". */
+/** Knows how many holders are down, which a frame shows only if it needed them. It raises "change" at each look. */
 export class HolderWatch extends EventTarget {
   /** Empty while all are up. */
   text = "";
   /** Whether enough are down to cost a coarse picture detail. */
   areManyDown = false;
   isRecovering = false;
+  down = 0;
   #gateways;
   #count = 0;
-  #down = 0;
   #askedAt = -Infinity;
 
   /** @param {import("./gateways.js").Gateways} gateways */
@@ -37,7 +37,7 @@ export class HolderWatch extends EventTarget {
     if (!status) return;
     const holders = holdersInUse(status);
     const failed = holders.filter(({ state }) => state === "down");
-    const down = failed.length;
+    const down = (this.down = failed.length);
     const weight = (/** @type {HolderStatus[]} */ some) =>
       some.reduce((sum, { copies }) => sum + (status.blocks_counted ? copies : 1), 0);
     this.areManyDown = weight(failed) / weight(holders) >= TELLING_SHARE;
@@ -46,7 +46,5 @@ export class HolderWatch extends EventTarget {
     const verb = down === 1 ? "is" : "are";
     this.text = down ? `${formatCount(down)} of ${formatCount(holders.length)} holders ${verb} down` : "";
     this.dispatchEvent(new Event("change"));
-    if (down < this.#down) this.dispatchEvent(new Event("return"));
-    this.#down = down;
   }
 }

@@ -14,7 +14,8 @@ import {
   withUnit,
 } from "./numbers.js";
 import { formatCoordinate } from "./plane.js";
-import { Reduction, expression, selectionOf } from "./reduction.js";
+import { Reduction, boxOf, expression, selectionOf } from "./reduction.js";
+import { inPanelsWords } from "./wording.js";
 
 /**
  * @typedef {object} Statistics
@@ -41,7 +42,7 @@ export class Measure {
   /** @param {import("./model.js").Model} model @param {import("./gateways.js").Gateways} gateways */
   constructor(model, gateways) {
     this.#model = model;
-    this.#reduction = new Reduction(model, gateways, selectionOf, () => this.#clear());
+    this.#reduction = new Reduction(model, gateways, (view) => selectionOf(view, model.datasets), () => this.#clear());
     button("measure").onclick = () => (this.#isRunning ? this.#clear() : this.#measure());
     input("expression").onkeydown = ({ key }) => void (key === "Enter" && this.#measure());
   }
@@ -62,7 +63,7 @@ export class Measure {
   }
 
   get #scope() {
-    return this.#model.view && selectionOf(this.#model.view).box ? "the clip box" : "this timestep";
+    return this.#model.view && boxOf(this.#model.view) ? "the clip box" : "this timestep";
   }
 
   async #measure() {
@@ -93,7 +94,7 @@ export class Measure {
       this.#draw();
     } catch (error) {
       if (signal.aborted) return;
-      byId("measure-note").textContent = `Not measured: ${/** @type {Error} */ (error).message}.`;
+      byId("measure-note").textContent = `Not measured: ${inPanelsWords(/** @type {Error} */ (error).message)}.`;
     }
     this.#setRunning(false);
   }

@@ -22,7 +22,7 @@ const UNIT_LENGTHS_ACROSS = 16;
 
 /** @param {Model} model @param {Gateways} gateways */
 export function addMeshControls(model, gateways) {
-  const searched = (/** @type {View} */ view) => ({ ...selectionOf(view), dataset: view.dataset });
+  const searched = (/** @type {View} */ view) => ({ ...selectionOf(view, model.datasets), dataset: view.dataset });
   const search = new Reduction(model, gateways, searched, () => {});
   offer(button("to-peak"), model, async () => {
     const dropped = search.begin();

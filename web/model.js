@@ -1,8 +1,12 @@
 import { Axis } from "./axis.js";
 import { penOf } from "./dom.js";
-import { restyled, settingsOfEdit, withLayerCount, withSettings, without } from "./edits.js";
+import { restyled, settingsOfEdit, withSettings, without } from "./edits.js";
 import { Refusal, patienceFor, pause, timestepPath } from "./gateways.js";
+import { History } from "./history.js";
+import { meantValue, onAxis, withLayerCount } from "./layers.js";
+import { formatValue } from "./numbers.js";
 import { sourceOf } from "./source.js";
+import { placeIn } from "./space.js";
 import { atTier } from "./tree.js";
 import { Trees } from "./trees.js";
 import { inPanelsWords } from "./wording.js";
@@ -17,6 +21,7 @@ const RETRY_MS = 500;
  * @typedef {object} Choice An edit that a gateway has to complete.
  * @property {number} madeAt
  * @property {number} limitMs
+ * @property {number} action
  * @property {Set<string>} newer The settings that the user has changed since.
  */
 
@@ -53,6 +58,9 @@ export class Model extends EventTarget {
   /** One that `lasts` is not mended by the next picture. */
   problem = { text: "", lasts: false };
   #gateways;
+  #history = new History();
+  /** Counts the user's actions. */
+  #action = 0;
   #wantedAxes = { axis: "", colourAxis: "" };
   #axisData = "";
   #catalogsAsked = 0;
@@ -170,11 +178,49 @@ export class Model extends EventTarget {
   /** @param {(view: View) => void} edit */
   change(edit, passing = false) {
     if (!this.view) return;
-    const view = structuredClone(this.view);
+    const view = this.#edited(this.view, edit);
+    this.#history.note(this.view, view, this.#action);
+    this.#show(view, passing);
+  }
+
+  /** @param {number} timestep Play's steps are no edits, so Undo passes over them. */
+  playOn(timestep) {
+    const step = (/** @type {View} */ view) => (view.timestep = timestep);
+    if (this.view) this.#show(this.#edited(this.view, step), false);
+  }
+
+  /** @param {View} before @param {(view: View) => void} edit */
+  #edited(before, edit) {
+    const view = structuredClone(before);
     for (const setting of settingsOfEdit(view, edit)) {
       for (const choice of this.choices) choice.newer.add(setting);
     }
-    this.#show(view, passing);
+    return view;
+  }
+
+  /** The edits from now until the next call are one step for Undo. */
+  beginAction() {
+    this.#action++;
+  }
+
+  get canUndo() {
+    return Boolean(this.view) && (this.#history.canUndo || this.choices.length > 0);
+  }
+
+  get canRedo() {
+    return this.#history.canRedo && this.choices.length === 0;
+  }
+
+  /** An edit that a gateway is still completing is undone once it is complete. If it is refused, nothing is. */
+  async undo() {
+    if (this.choices.length > 0 && !(await this.#lastChoice)) return;
+    const view = this.view && this.#history.undo(this.view);
+    if (view) this.#show(view, false);
+  }
+
+  redo() {
+    const view = this.view && this.canRedo && this.#history.redo(this.view);
+    if (view) this.#show(view, false);
   }
 
   /**
@@ -218,11 +264,20 @@ export class Model extends EventTarget {
   /** @param {boolean} keepsColours Otherwise only those edits stay that do not depend on the values. */
   openSuccessor(keepsColours) {
     if (!this.view) return;
-    const { dataset, transfer, own } = this.view;
+    const [old, described] = [this.view, this.#described];
+    const { dataset, transfer, own } = old;
     const layers = Array.isArray(own.style.layers) ? ["layers"] : [];
     const style = without(own.style, keepsColours ? [] : ["scale", "range", "linear_width", "unit_length", ...layers]);
     return this.open(() => {
-      const asked = this.#described || !keepsColours ? this.#viewFor(dataset) : { ...this.view, dataset_id: undefined };
+      const to = this.#named(dataset);
+      let asked = this.#viewFor(dataset);
+      if (to && !this.#sharesGrid(dataset)) {
+        const { limit_ms, background, transparent, lighting, surfaces, colour_by, colour_dataset_id } = old;
+        const look = keepsColours && !described && { surfaces, colour_by, colour_dataset_id };
+        const timestep = to.ready.includes(old.timestep) ? old.timestep : undefined;
+        const general = { dataset, timestep, limit_ms, background, transparent, lighting };
+        asked = { ...general, ...look, ...placeIn(to, old, described) };
+      }
       return { ...asked, transfer: keepsColours ? transfer : style, own: { ...asked.own, style } };
     });
   }
@@ -238,7 +293,7 @@ export class Model extends EventTarget {
     const general = { limit_ms: this.view?.limit_ms, background: this.view?.background };
     if (view && from && to) {
       const moment = view.own.moment ?? { dataset: from, timestep: view.timestep };
-      const own = { ...view.own, moment, style: last?.own.style ?? {} };
+      const own = { ...view.own, moment, style: last?.own.style ?? {}, layers: last?.own.layers };
       const timestep = nearestTimestep(to, moment.dataset, moment.timestep);
       const { transfer, surfaces, colour_by, colour_dataset_id } = last ?? {};
       const look = { transfer, surfaces, colour_by, colour_dataset_id };
@@ -262,15 +317,62 @@ export class Model extends EventTarget {
   }
 
   /** @param {(style: Style) => object} changes See `restyled`. */
-  restyle(changes) {
-    return this.#rechoose("transfer", (view) => restyled(view, changes(view.transfer)));
+  async restyle(changes) {
+    /** @type {Moved} */
+    let moved = [];
+    const isShown = await this.#rechoose("transfer", async (view) => {
+      const made = changes(view.transfer);
+      const asked = restyled(view, made);
+      if (!("scale" in made) || placedLayers(view).length === 0) return asked;
+      const fitted = await this.#withLayersOnScale(view, asked);
+      moved = fitted.own.layers.moved.filter(({ to }) => fitted.transfer.layers.some(({ value }) => value === to));
+      return fitted;
+    });
+    if (!isShown || moved.length === 0) return;
+    const values = moved.map(({ from }) => formatValue(from)).join(", ");
+    const [noun, fate] =
+      moved.length === 1 ? ["layer", "it has kept its place"] : ["layers", "they have kept their places"];
+    const cure = "Undo, or the former scale, takes that back.";
+    this.#tell(`This scale cannot show the ${noun} at ${values}, so ${fate} on the bar instead. ${cure}`, true);
+  }
+
+  /** @param {View} view @param {PartialView} asked For another scale. */
+  async #withLayersOnScale(view, asked) {
+    const { dataset, timestep, own } = view;
+    const [placed, movedBefore] = [placedLayers(view), own.layers?.moved ?? []];
+    const count = view.transfer.layers.length;
+    // An automatic range takes the layers in.
+    const meant = placed.slice(0, count).map((layer) => ({ ...layer, value: meantValue(layer, movedBefore) }));
+    const within = meant.filter(({ value }) => value > 0 || asked.transfer?.scale !== "log");
+    const body = { dataset, timestep, transfer: { ...asked.transfer, layers: within } };
+    const { scale, range, linear_width } = (await this.#gateways.call("/v1/resolve", { body })).shorthand.transfer;
+    const styles = [view.transfer, { scale, range, linear_width }];
+    const [before, after] = await Promise.all(styles.map((style) => this.#axisOf(view, style)));
+    const { layers, moved } = onAxis(placed, movedBefore, before, after);
+    const shown = layers.slice(0, count);
+    return {
+      ...asked,
+      transfer: { ...asked.transfer, scale, range, linear_width, layers: shown },
+      own: { ...own, style: { ...asked.own?.style, layers: shown }, layers: { spare: layers.slice(count), moved } },
+    };
+  }
+
+  /** @param {View} view @param {Scaling} style */
+  async #axisOf(view, style) {
+    return this.axis?.fits(style) ? this.axis : new Axis(await this.#gateways.call(histogramPath(view, style)));
   }
 
   /** @param {number} count */
   setLayerCount(count) {
-    return this.#rechoose("transfer", (view) => {
-      const [placed, axis] = [view.own.style.layers, this.axis];
-      return restyled(view, { layers: count && placed?.length && axis ? withLayerCount(placed, count, axis) : count });
+    return this.#rechoose("transfer", async (view) => {
+      const placed = placedLayers(view);
+      if (placed.length === 0) return restyled(view, { layers: count });
+      const { shown, spare } = withLayerCount(placed, count, await this.#axisOf(view, view.transfer));
+      const own = { ...view.own, layers: { spare, moved: view.own.layers?.moved ?? [] } };
+      const asked = restyled({ ...view, own }, { layers: shown });
+      // The layers that stay also stay as opaque as they were.
+      const { layers, unit_length } = view.transfer;
+      return count > 0 && layers.length > 0 ? { ...asked, transfer: { ...asked.transfer, unit_length } } : asked;
     });
   }
 
@@ -279,17 +381,25 @@ export class Model extends EventTarget {
     return this.#rechoose("colour_by", (view) => ({ ...view, colour_by, colour_dataset_id: undefined }));
   }
 
+  /** @param {(style: Scaling) => Partial<Scaling>} changes Of Colour by. The gateway chooses undefined ones. */
+  restyleColours(changes) {
+    return this.#rechoose("colour_by", (view) => {
+      const style = this.view?.colour_by;
+      return { ...view, colour_by: style && { ...style, ...changes(style) } };
+    });
+  }
+
   /**
    * Has the gateway choose one part of the view anew.
    * @param {"camera" | "transfer" | "colour_by"} part
-   * @param {(view: View) => PartialView} asked Is called once the earlier choices have been made.
+   * @param {(view: View) => PartialView | Promise<PartialView>} asked Is called after the earlier choices.
    */
   #rechoose(part, asked) {
     const latest = () => /** @type {View} */ (this.view);
     return this.#choose(
       () => asked({ ...latest(), colour_by: undefined }), // No other part depends on it, and it may have gone.
       (chosen, newer) => {
-        const own = { ...latest().own, style: chosen.own.style };
+        const own = { ...latest().own, style: chosen.own.style, layers: chosen.own.layers };
         const edits = newer.filter((setting) => setting !== "own");
         const { colour_dataset_id } = part === "colour_by" ? chosen : latest();
         return withSettings({ ...latest(), [part]: chosen[part], colour_dataset_id, own }, latest(), edits);
@@ -344,12 +454,12 @@ export class Model extends EventTarget {
 
   /**
    * Has a gateway complete a request, after those that were made before it, and shows the result. Says if it did.
-   * @param {() => PartialView} asked
+   * @param {() => PartialView | Promise<PartialView>} asked
    * @param {(chosen: View, newer: string[]) => View} merge
    */
   #choose(asked, merge, needsCatalog = false) {
     const limitMs = this.view?.limit_ms ?? DEFAULT_LIMIT_MS;
-    const choice = { madeAt: performance.now(), limitMs, newer: new Set() };
+    const choice = { madeAt: performance.now(), limitMs, action: this.#action, newer: new Set() };
     this.choices.push(choice);
     this.dispatchEvent(new Event("choices"));
     const make = async () => {
@@ -362,6 +472,7 @@ export class Model extends EventTarget {
         const view = merge(chosen, [...choice.newer]);
         this.choices.shift();
         this.spentMs = this.view ? performance.now() - choice.madeAt : 0;
+        if (this.view) this.#history.note(this.view, view, choice.action);
         this.#show(view, false);
         this.spentMs = 0;
       } catch (error) {
@@ -380,14 +491,14 @@ export class Model extends EventTarget {
 
   /**
    * Gives nothing, after a pause, if no gateway answers or the dataset was not listed yet.
-   * @param {() => PartialView} asked @param {number} limitMs @param {boolean} needsCatalog
+   * @param {() => PartialView | Promise<PartialView>} asked @param {number} limitMs @param {boolean} needsCatalog
    * @returns {Promise<View | undefined>}
    */
   async #resolve(asked, limitMs, needsCatalog) {
     try {
       const silenceMs = patienceFor(limitMs);
       if (needsCatalog) await this.loadCatalog({ silenceMs });
-      const { slice, own = { style: {} }, dataset_id: stated, colour_dataset_id, ...request } = asked();
+      const { slice, own = { style: {} }, dataset_id: stated, colour_dataset_id, ...request } = await asked();
       // The ids are taken first, so that colours are never older than they.
       const id = this.#idOf(request.dataset, stated);
       const colours = typeof request.colour_by === "string" ? request.colour_by : request.colour_by?.dataset;
@@ -434,12 +545,10 @@ export class Model extends EventTarget {
 
   /**
    * One that fails is asked for again with the next list of datasets.
-   * @param {"axis" | "colourAxis"} which @param {View} view @param {Parameters<Axis["fits"]>[0]} style
+   * @param {"axis" | "colourAxis"} which @param {View} view @param {Scaling} style
    */
-  async #loadAxis(which, view, { scale, range, linear_width }) {
-    const query = new URLSearchParams({ scale, range: range.join(), bins: "150" });
-    if (linear_width) query.set("linear_width", String(linear_width));
-    const path = `${timestepPath(view)}/histogram?${query}`;
+  async #loadAxis(which, view, style) {
+    const path = histogramPath(view, style);
     const data = this.#dataOf(view);
     const asked = `${data} ${path}`;
     if (asked === this.#wantedAxes[which]) return;
@@ -455,6 +564,21 @@ export class Model extends EventTarget {
     if (which === "axis") this.#axisData = data;
     this.dispatchEvent(new Event("axis"));
   }
+}
+
+/** @param {View} view @param {Scaling} style */
+function histogramPath(view, { scale, range, linear_width }) {
+  const query = new URLSearchParams({ scale, range: range.join(), bins: "150" });
+  if (linear_width) query.set("linear_width", String(linear_width));
+  return `${timestepPath(view)}/histogram?${query}`;
+}
+
+/**
+ * Those on show, unless the gateway has spaced them, and then those that a lower count leaves out.
+ * @param {View} view @returns {Layer[]}
+ */
+function placedLayers({ own: { style, layers } }) {
+  return [...(Array.isArray(style.layers) ? style.layers : []), ...(layers?.spare ?? [])];
 }
 
 /** @param {number[]} colour */

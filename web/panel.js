@@ -17,7 +17,7 @@ export function addPanel(model) {
   addSliceControls(model);
   addStyleControls(model);
   addLimitField(model);
-  addRangeFields(model);
+  addRangeFields(model, "", (view) => view.transfer, model.restyle.bind(model));
   addFigureControls(model);
   addClipControls(model);
   addCameraControls(model);
@@ -109,7 +109,7 @@ function addStyleControls(model) {
   const [colormap, scale] = ["colormap", "scale"].map(select);
   const [reversed, opacity, layers] = ["reversed", "opacity", "layers"].map(input);
   model.addEventListener("catalog", () => {
-    if (colormap.length === 0) colormap.append(...Object.keys(model.colormaps).map((name) => new Option(name)));
+    if (colormap.length === 1) colormap.append(...Object.keys(model.colormaps).map((name) => new Option(name)));
   });
   colormap.onchange = reversed.onchange = () =>
     model.change(({ transfer }) => {
@@ -127,11 +127,12 @@ function addStyleControls(model) {
   layers.oninput = () => model.setLayerCount(layers.valueAsNumber);
 
   onView(model, ({ transfer }) => {
-    ({ name: colormap.value, reversed: reversed.checked } = splitColormap(transfer.colormap));
+    const map = splitColormap(transfer.colormap);
+    [colormap.value, reversed.checked] = [map.name in model.colormaps ? map.name : "", map.reversed];
     scale.value = transfer.scale;
     opacity.valueAsNumber = clamp(Math.log10(transfer.opacity), -2, 2);
     byId("opacity-value").textContent = `×${formatValue(transfer.opacity, 2)}`;
-    layers.valueAsNumber = transfer.layers.length;
+    if (model.choices.length === 0) layers.valueAsNumber = transfer.layers.length;
     byId("layers-value").textContent = String(transfer.layers.length || "none");
   });
   for (const type of ["change", "catalog", "axis"]) {
@@ -195,6 +196,8 @@ function addClipControls(model) {
       [from.valueAsNumber, to.valueAsNumber] = [first, last];
       pair.style.setProperty("--from", `${(100 * first) / shape[axis]}%`);
       pair.style.setProperty("--to", `${(100 * last) / shape[axis]}%`);
+      // Where the handles cover one another, the one that has room to move is on top.
+      from.style.zIndex = first + last > shape[axis] ? "1" : "";
       output.textContent = `${first} – ${last}`;
     }),
   );

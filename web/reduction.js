@@ -3,22 +3,22 @@
 import { input } from "./dom.js";
 import { Refusal } from "./gateways.js";
 import { sourceOf } from "./source.js";
+import { withThisAs } from "./wording.js";
 
 const LONGEST_MS = 24 * 3600 * 1000;
 
 /** It takes the place of the dataset on show, which the word "this" also stands for. */
 export const expression = () => input("expression").value.trim().replace(/^this$/, "");
 
-/** Text that is all one name stays as it is, and so does a name in backticks. */
-const expressionOf = (/** @type {string} */ dataset) =>
-  expression().replace(/^[\w.-]+$|`[^`]*`|[\w.]+/g, (word) => (word === "this" ? `\`${dataset}\`` : word));
-
 /** @param {View} view A slice ignores the clip box. */
-export const selectionOf = (view) => ({
-  dataset: expressionOf(view.dataset) || view.dataset,
+export const boxOf = (view) => (view.slice ? undefined : view.clip);
+
+/** @param {View} view @param {Dataset[]} datasets */
+export const selectionOf = (view, datasets) => ({
+  dataset: withThisAs(expression(), view.dataset, datasets) || view.dataset,
   input_ids: { [view.dataset]: view.dataset_id },
   timestep: view.timestep,
-  box: view.slice ? undefined : view.clip,
+  box: boxOf(view),
 });
 
 /** Of a product. It has none unless each factor has. */

@@ -3,7 +3,8 @@
 import { Axis } from "./axis.js";
 import { button, byId, canvas, penOf, select } from "./dom.js";
 import { clamp, formatShare, formatValue, formatVoxel, withUnit } from "./numbers.js";
-import { Reduction, expression, selectionOf, unitOf } from "./reduction.js";
+import { Reduction, boxOf, expression, selectionOf, unitOf } from "./reduction.js";
+import { inPanelsWords } from "./wording.js";
 
 const PIXELS = 768;
 const SHADES = 256;
@@ -18,7 +19,7 @@ const FAINTEST_SHARE = 0.02; // Of the pixels. Rays that graze a corner would ad
  */
 const fitsBox = (view, { shape, origin, spacing }, level) =>
   shape.every((side, n) => {
-    const { box } = selectionOf(view);
+    const box = boxOf(view);
     const faces = box ? [box.min[n], box.max[n]].map((at) => (at - origin[n]) / spacing[n]) : [0, Infinity];
     const [fine, coarse] = [1, 2 ** level].map((size) =>
       faces.map((at) => size * clamp(Math.ceil(at / size - 0.5), 0, Math.ceil(side / size))),
@@ -44,7 +45,7 @@ function requestFor(view, dataset, kind) {
   while (level > 0 && !fitsBox(view, dataset, level)) level--;
   const plane = { axis: at(above), up: at(above + Math.PI / 2), centre: focus, width, pixels: PIXELS };
   const what = kind === "slice" ? { kind } : { kind: "projection", of: kind };
-  return { ...selectionOf(view), ...what, ...plane, level };
+  return { ...what, ...plane, level };
 }
 
 /** @param {Float64Array} sorted @param {boolean} isCentred Whether the middle colour is to mean zero. */
@@ -98,8 +99,10 @@ function draw(values, isCentred, shades, units) {
 export function offerSightlines(model, gateways) {
   const dialog = /** @type {HTMLDialogElement} */ (byId("sighted"));
   const say = (/** @type {string} */ text) => (byId("sighted-note").textContent = text);
-  const askedOf = (/** @type {View} */ view, /** @type {Dataset} */ dataset) =>
-    requestFor(view, dataset, select("sight-kind").value);
+  const askedOf = (/** @type {View} */ view, /** @type {Dataset} */ dataset) => ({
+    ...selectionOf(view, model.datasets),
+    ...requestFor(view, dataset, select("sight-kind").value),
+  });
   const reduction = new Reduction(model, gateways, askedOf, (hasDataChanged) => {
     byId("sighted-figure").hidden = true;
     say("A dataset that this was worked out from has been deleted or changed.");
@@ -130,7 +133,7 @@ export function offerSightlines(model, gateways) {
       ];
       say(`${facts.filter(Boolean).join(", ")}.`);
     } catch (error) {
-      if (!signal.aborted) say(`Not worked out: ${/** @type {Error} */ (error).message}.`);
+      if (!signal.aborted) say(`Not worked out: ${inPanelsWords(/** @type {Error} */ (error).message)}.`);
     }
   };
 }

@@ -15,6 +15,19 @@ export const pointAt = (dataset, voxel) => voxel.map((at, axis) => dataset.origi
 /** @param {Dataset} dataset */
 export const boundsOf = (dataset) => ({ min: dataset.origin, max: pointAt(dataset, dataset.shape) });
 
+/**
+ * What a view's place still means in a dataset that has replaced its own. That is all of it if the new one fills the
+ * same space, and otherwise the direction alone. A link does not tell the old space, so its focus has to.
+ * @param {Dataset} dataset @param {View} view @param {Dataset | undefined} replaced @returns {PartialView}
+ */
+export function placeIn(dataset, { camera, clip, cut, slice }, replaced) {
+  const { min, max } = boundsOf(dataset);
+  const holds = (/** @type {number[]} */ point) => point.every((at, n) => at >= min[n] && at <= max[n]);
+  const isSameSpace = replaced ? String(Object.values(boundsOf(replaced))) === String([min, max]) : holds(camera.focus);
+  const { azimuth_deg, elevation_deg, lens } = camera;
+  return isSameSpace ? { camera, clip, cut, slice } : { camera: { azimuth_deg, elevation_deg, lens } };
+}
+
 /** Positions in a picture are in its heights, from its centre, with y downwards. */
 export class Projection {
   /** @param {Camera} camera */

@@ -1,4 +1,5 @@
 import { button, byId, canvas, freshPen, input, make, penOf } from "./dom.js";
+import { isBadInput } from "./gateways.js";
 import { ALL_BITS, CAUSES, LEVELS, MISSING, countAt, harmedByFailures, nounOf } from "./levels.js";
 import { formatAmong, formatCount, formatSeconds, formatShare, withUnit } from "./numbers.js";
 import { drawOverlay } from "./overlay.js";
@@ -112,7 +113,9 @@ export class Stage {
     this.#showWhyCoarse(undefined);
     const action = () => this.#model.change((view) => (view.limit_ms = retryMs || view.limit_ms));
     const label = retryMs ? `Allow ${formatSeconds(retryMs / 1000)}` : "Try again";
-    this.#verdict.fail(notice.status === "superseded" ? "refused" : notice.status, cause, { label, action });
+    const canUndo = isBadInput(notice) && this.#model.canUndo;
+    const offer = canUndo ? { label: "Undo", action: () => this.#model.undo() } : { label, action };
+    this.#verdict.fail(notice.status === "superseded" ? "refused" : notice.status, cause, offer);
   }
 
   /** Its dataset may have gained timesteps. */
@@ -148,7 +151,7 @@ export class Stage {
         // With fewer rays or bits, "full" would be taken for full detail.
         const label = level === 0 && (!hasEveryRay(manifest) || manifest.bits) ? "1/1" : name;
         const swatch = make("span", "", labelled ? `${label} ${formatShare(count / visible)}` : "");
-        const state = level === MISSING ? name : `at level ${level}: ${name} resolution`;
+        const state = level === MISSING ? name : `at level ${level}: ${label} resolution`;
         swatch.title = `${formatCount(count)} ${nounOf(manifest)} ${state}`;
         swatch.style.setProperty("--colour", colour);
         if (!labelled) swatch.style.flexGrow = String(count);
@@ -202,7 +205,7 @@ export class Stage {
     const hasOwnColours = !view?.slice && !view?.colour_by && view?.surfaces?.some((surface) => "colour" in surface);
     byId("colour-bar").hidden = !fits || !dataset || Boolean(hasOwnColours);
     if (!axis || !view || !fits || !dataset) return;
-    byId("colour-bar-title").textContent = (dataset.field || "value") + (dataset.units && ` (${dataset.units})`);
+    byId("colour-bar-title").textContent = (dataset.field || dataset.name) + (dataset.units && ` (${dataset.units})`);
     byId("colour-bar-colours").style.background = this.#model.gradient(view, axis);
     axis.showTicks(byId("colour-bar-ticks"));
   }

@@ -36,6 +36,8 @@ interface Style {
   unit_length: number;
 }
 
+type Scaling = Pick<Style, "scale" | "range" | "linear_width">;
+
 /** The plane across `axis` (0 is x) through the point `at`, which is in the middle of the screen. */
 interface Slice {
   axis: number;
@@ -61,10 +63,15 @@ interface VoxelBox {
   max: number[];
 }
 
+/** The values that layers had, and those that they were given for a scale that could not show them. */
+type Moved = { from: number; to: number }[];
+
 /** What the user has set, also where the view cannot show it for now. */
 interface Own {
   /** Parts of a Style. Its `layers` may be a count. */
   style: Record<string, any>;
+  /** `spare` are the placed ones that a lower count leaves out. */
+  layers?: { spare: Layer[]; moved: Moved };
   /** The time that was chosen, if that was in another dataset. */
   moment?: { dataset: Dataset; timestep: number };
   /** The last one, while the volume is on show. */
@@ -72,7 +79,10 @@ interface Own {
 }
 
 /** A view of which a gateway is to choose the rest. */
-type PartialView = Partial<Omit<View, "transfer">> & { transfer?: Record<string, any> };
+type PartialView = Partial<Omit<View, "transfer" | "camera">> & {
+  transfer?: Record<string, any>;
+  camera?: Partial<Orbit>;
+};
 
 /** With a size, and without the ids, `own` and `slice`, it is a request. */
 interface View {
@@ -92,7 +102,7 @@ interface View {
   surfaces?: { value: number; fill?: string }[];
   lighting?: object;
   /** A link may have points in place of the style. */
-  colour_by?: { dataset: string } & Pick<Style, "colormap" | "scale" | "range" | "linear_width">;
+  colour_by?: { dataset: string; colormap: string } & Scaling;
   transparent?: boolean;
   slice?: Slice;
 }

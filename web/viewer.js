@@ -1,7 +1,7 @@
 import { button, byId } from "./dom.js";
 import { Editor } from "./editor.js";
 import { Feed, untilLate } from "./feed.js";
-import { timestepPath } from "./gateways.js";
+import { isBadInput, timestepPath } from "./gateways.js";
 import { Gauge } from "./gauge.js";
 import { addGestures } from "./gestures.js";
 import { HolderWatch } from "./holders.js";
@@ -14,10 +14,12 @@ import { Model } from "./model.js";
 import { formatValue } from "./numbers.js";
 import { addPanel } from "./panel.js";
 import { offerPresets } from "./presets.js";
+import { Retries } from "./retries.js";
 import { offerSightlines } from "./sightlines.js";
 import { Sizer } from "./sizer.js";
 import { Slicer } from "./slicer.js";
 import { Stage } from "./stage.js";
+import { offerUndo } from "./undo.js";
 import { Verdict } from "./verdict.js";
 
 const PASSING_PERIOD_MS = 80;
@@ -51,6 +53,7 @@ export class Viewer {
   #askTimer = 0;
   #settleTimer = 0;
   #playing = false;
+  #isBadView = false;
   #datasetName = "";
 
   /** @param {import("./gateways.js").Gateways} gateways */
@@ -91,6 +94,10 @@ export class Viewer {
         if (model.view?.slice) return;
         this.#setPlaying(false);
         stage.showFailure(notice, model.view?.limit_ms ?? 0);
+        this.#isBadView = isBadInput(notice);
+        // A reload could not open a view that no gateway takes.
+        const shown = stage.view;
+        if (this.#isBadView && shown && shown.dataset_id === model.view?.dataset_id) this.#addressBar.show(shown);
         this.#holders.refresh(true);
         if (notice.status === "late" || notice.retry_limit_ms) this.#remeasure();
       },
@@ -106,15 +113,18 @@ export class Viewer {
     addMeshControls(model, gateways);
     offerPresets(model, gateways);
     offerSightlines(model, gateways);
+    offerUndo(model);
 
     model.addEventListener("change", () => this.#viewChanged());
     model.addEventListener("choices", () => this.#timeChoices());
     model.addEventListener("problem", () => verdict.tell(model.problem.text, model.problem.lasts));
     for (const type of ["change", "hashchange"]) addEventListener(type, () => verdict.noteInput(), { capture: true });
-    button("automatic").addEventListener("click", () => verdict.noteInput());
-    this.#holders.addEventListener("return", () => {
-      const namesNoBlock = stage.frame && harmedByFailures(stage.frame.manifest).length === 0;
-      if (verdict.state === "degraded" && namesNoBlock) this.#ask();
+    for (const id of ["automatic", "colour-automatic", "reset-style", "undo", "redo"])
+      button(id).addEventListener("click", () => verdict.noteInput());
+    const retries = new Retries();
+    this.#holders.addEventListener("change", () => {
+      const mayMend = !this.#isBadView && verdict.state === verdict.progress;
+      if (mayMend && retries.isDue(verdict.state, this.#holders.down, performance.now())) this.#ask();
     });
     let wasGone = false;
     model.addEventListener("catalog", () => {
@@ -238,6 +248,7 @@ export class Viewer {
     const { view, passing } = this.#model;
     if (!view || this.#stage.element.clientHeight === 0) return;
     this.#askedAt = performance.now();
+    this.#isBadView = false;
     this.#gauge.cancel();
     this.#showWaiting();
     if (view.slice) return void this.#slicer.show(this.#sizer);
@@ -265,8 +276,8 @@ export class Viewer {
     const shown = this.#model.view;
     setTimeout(() => {
       const ready = this.#model.dataset?.ready;
-      if (!this.#playing || !ready || shown !== this.#model.view) return;
-      this.#model.change((view) => (view.timestep = ready[(ready.indexOf(view.timestep) + 1) % ready.length]));
+      if (!this.#playing || !ready || !shown || shown !== this.#model.view) return;
+      this.#model.playOn(ready[(ready.indexOf(shown.timestep) + 1) % ready.length]);
     }, waitMs);
   }
 }

@@ -107,7 +107,6 @@ def test_a_refusal_is_told_in_plain_words_and_offers_a_limit(browser: Browser, s
     browser.sign_in(link(cluster, limit_ms=100), cluster.token)
     browser.wait_for_state("refused")
     assert "too busy to draw even a coarse picture in 0.1 s" in browser["problem"].text
-    browser.driver.save_screenshot(str(browser.folder / "refused.png"))
     browser["retry"].click()
     wait_for(lambda: browser.sent[-1]["limit_ms"] > 100, "a request with the longer limit")
 

@@ -213,7 +213,7 @@ def test_the_fullest_footer_is_whole(browser, cluster):
     opened(browser, cluster)
     cut_off = """
         const texts = {state: "Current, but degraded", "holders-down": "9 of 12 holders are down",
-                       age: "940 x 700 in 0.412 s, 12 s ago", rays: "470 x 350 rays",
+                       age: "940 x 700 in 0.412 s, 12 s ago", rays: "470 x 350 rays", bits: "rounded to 6 of 23 bits",
                        levels: "● 1/1 12% ● 1/2 30% ● 1/4 20% ● 1/8 30% ● missing 8%"};
         for (const id in texts) document.getElementById(id).textContent = texts[id];
         const room = document.querySelector("footer").getBoundingClientRect();

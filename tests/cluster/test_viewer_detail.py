@@ -41,7 +41,8 @@ def show(page: Browser, cluster: Cluster, **forged: object) -> None:
     png = cluster.call("POST", "/v1/frames", request | {"full_detail": True}).body
     forgery = with_manifest(png, manifest_of(png) | {"seq": seq} | forged)
     page.run("tap.socket.onmessage({data: Uint8Array.from(arguments[0]).buffer})", list(forgery))
-    page.wait_for_frame(first["seq"])
+    # A degraded one may be asked for again at any moment. Its labels stay, since no other frame gets through.
+    wait_for(lambda: page["picture"].get_attribute("data-seq") == str(seq), "the forged frame")
 
 
 def test_a_rounded_frame_is_not_called_full_and_is_improved(browser: Browser, cluster: Cluster) -> None:
@@ -62,6 +63,13 @@ def test_a_missing_part_is_marked_where_it_lies(browser: Browser, cluster: Clust
         const isMarked = (x, y) => pen.getImageData(surface.width / 2 + x, surface.height / 2 + y, 1, 1).data[3] > 0;
         return [isMarked(50, 50), isMarked(-50, 50), isMarked(50, -50), isMarked(-50, -50)]"""
     assert browser.run(script, browser["overlay"]) == [True, False, False, False]
+
+
+def test_a_degraded_picture_is_drawn_again_if_no_holder_is_down(browser: Browser, cluster: Cluster) -> None:
+    show(browser, cluster, limited_by={"cause": "failed_holders"})
+    assert "degraded" in browser.states
+    browser.run("tap.keeping = false; tap.kept.forEach((handOn) => handOn())")
+    browser.wait_for_state("final")
 
 
 @pytest.mark.parametrize(("named", "harmed"), [({"parts": [5]}, 1), ({"parts": [-1]}, 2), ({}, 2)])

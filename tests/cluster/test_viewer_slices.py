@@ -121,6 +121,7 @@ def test_a_slice_that_failed_in_an_outage_can_be_tried_again(browser: Browser, s
         window.fetch = (url, ...rest) => String(url).includes("/histogram") && !window.released
             ? new Promise((_, fail) => { window.release = () => fail(new TypeError("down")); })
             : plain(url, ...rest);""")
+    page.run("Object.defineProperty(document, 'hidden', {value: true})")  # Or it might try again by itself.
     cluster.gateways[0].kill()
     page.set("time", 1)
     page.wait_for_state("refused")

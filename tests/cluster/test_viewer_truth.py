@@ -110,6 +110,13 @@ def test_a_remade_dataset_never_wears_the_old_ones_labels_or_colours(browser: Br
     browser["retry-otherwise"].click()
     assert browser.wait_for_frame()["transfer"] == first["transfer"]
 
+    browser.driver.get("about:blank")
+    browser.driver.get(old_link.replace("%22zoom%22%3A1", "%22zoom%22%3A3"))
+    browser.wait_for_state("deleted")
+    browser["retry"].click()
+    again = browser.wait_for_frame()
+    assert (again["camera"], again["transfer"]) == (first["camera"] | {"zoom": 3}, new["transfer"])
+
 
 @pytest.mark.parametrize(("removal", "state"), [("token revoke", "refused"), ("dataset delete", "deleted")])
 def test_voxels_in_memory_make_no_slice_current(browser: Browser, cluster: Cluster, removal: str, state: str) -> None:
@@ -146,6 +153,9 @@ def test_dead_holders_are_shown_beside_a_whole_picture_and_in_a_refusal(
     for holder in cluster.holders[1:]:
         holder.restart()
     wait_for(lambda: "down" not in browser["holders-down"].text + browser["problem"].text, "their return")
+    browser.run("delete tap.socket.send")
+    browser.wait_for_state("final")
+    assert not browser["problem"].is_displayed()
 
 
 def test_a_recovering_catalog_is_shown_on_both_pages(browser: Browser, cluster: Cluster) -> None:

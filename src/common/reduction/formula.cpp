@@ -42,12 +42,18 @@ bool is_letter(char c) { return std::isalpha(static_cast<unsigned char>(c)) != 0
 bool is_in_number(char c) { return std::isdigit(static_cast<unsigned char>(c)) != 0 || c == '.'; }
 bool is_in_name(char c) { return is_letter(c) || is_in_number(c) || c == '_'; }
 
+// Without the request's key, which is "dataset" also where it holds an expression.
+[[noreturn]] void refuse_input(const std::string& message) {
+  throw Fault(FaultKind::bad_input, "bad_request", message);
+}
+
 class Parser {
  public:
   Parser(const JsonField& field, FormulaInputs& inputs) : field_(field), rest_(field.text()), inputs_(inputs) {}
 
   Formula parse() && {
-    if (rest_.size() > kMaxExpressionBytes) field_.refuse(fmt::format("is longer than {} bytes", kMaxExpressionBytes));
+    if (rest_.size() > kMaxExpressionBytes)
+      refuse_input(fmt::format("an expression may have up to {} bytes", kMaxExpressionBytes));
     if (is_valid_name(rest_) && !inputs_.no_datasets.contains(field_.text())) return bare_formula(input_named(rest_));
     read_operators(0);
     if (!rest_.empty()) refuse(rest_[0] == '^' ? "a power is written **" : "expected an operator");
@@ -56,7 +62,8 @@ class Parser {
 
  private:
   [[noreturn]] void refuse(const std::string& problem) const {
-    field_.refuse(fmt::format("at character {}: {}", field_.text().size() - rest_.size() + 1, problem));
+    refuse_input(fmt::format(R"(in the expression "{}", at character {}: {})", field_.text(),
+                             field_.text().size() - rest_.size() + 1, problem));
   }
 
   std::string_view take_while(bool (*belongs)(char)) {
@@ -89,7 +96,8 @@ class Parser {
   int input_named(std::string_view name) {
     std::vector<std::string>& names = inputs_.names;
     const auto input = static_cast<int>(std::ranges::find(names, name) - names.begin());
-    if (input == kMaxInputs) field_.refuse(fmt::format("is one dataset too many: a call may read {}", kMaxInputs));
+    if (input == kMaxInputs)
+      refuse_input(fmt::format(R"("{}" is one dataset too many: a call may read {})", name, kMaxInputs));
     if (input == std::ssize(names)) names.emplace_back(name);
     return input;
   }

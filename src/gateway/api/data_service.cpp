@@ -249,14 +249,16 @@ struct DataService::Parts {
     const BlockTable block_table = co_await context.block_table(dataset, or_first_ready(timestep, dataset->id));
     if (!block_table.has_tree()) {
       throw context.denial({FaultKind::conflict, "not_ready",
-                            fmt::format("timestep: {} has no tree yet, and so no blocks", block_table.key().timestep)},
+                            fmt::format(R"(timestep {} of "{}" has no tree yet, and so no blocks)",
+                                        block_table.key().timestep, dataset->description.name)},
                            dataset);
     }
     if (!block_table.is_complete()) {
-      throw context.denial({FaultKind::conflict, "not_ready",
-                            fmt::format("timestep: only {} of its {} blocks are saved", block_table.proven_count(),
-                                        block_table.block_count())},
-                           dataset);
+      throw context.denial(
+          {FaultKind::conflict, "not_ready",
+           fmt::format(R"(timestep {} of "{}": only {} of its {} blocks are saved)", block_table.key().timestep,
+                       dataset->description.name, block_table.proven_count(), block_table.block_count())},
+          dataset);
     }
     require_no_seams(dataset->description, block_table);
     ReadyTimestep ready{.replicas = block_table.shared_replicas()};

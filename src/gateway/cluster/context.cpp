@@ -72,7 +72,7 @@ DatasetPtr Context::known_dataset(const std::string& name, uint32_t timestep) co
   if (is_in_doubt(*found->second)) throw names_in_doubt();
   if (const auto timesteps = found->second->description.timesteps; timestep >= timesteps) {
     throw denial({FaultKind::not_found, "no_such_timestep",
-                  fmt::format("timestep: there is no {}, as this dataset's last is {}", timestep, timesteps - 1)},
+                  fmt::format(R"(the dataset "{}" has no timestep {}: its last is {})", name, timestep, timesteps - 1)},
                  found->second);
   }
   return found->second;
@@ -153,10 +153,10 @@ Async<BlockTree> Context::tree(DatasetPtr dataset, uint32_t timestep, FaultKind 
   const BlockTable table = catalog.replica().block_table(*dataset, timestep);
   if (table.has_tree()) co_return table.tree();
   if (!catalog.directory().find(dataset->id)) throw no_such_dataset(dataset->description.name);
-  throw denial(
-      {if_absent, "no_tree",
-       fmt::format("timestep: {} has no tree yet, which `PUT .../timesteps/{}/leaves` gives it", timestep, timestep)},
-      dataset);
+  throw denial({if_absent, "no_tree",
+                fmt::format(R"(timestep {} of "{}" has no tree yet, which `PUT .../timesteps/{}/leaves` gives it)",
+                            timestep, dataset->description.name, timestep)},
+               dataset);
 }
 
 std::string Context::grant(const TimestepKey& timestep, wire::StorageGrant::Right right,

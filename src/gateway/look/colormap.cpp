@@ -67,14 +67,13 @@ std::optional<Colormap> Colormap::listed(std::string_view colours) {
 }
 
 std::optional<Colormap> Colormap::named(std::string_view name) {
-  if (name.starts_with('#')) return listed(name);
   const bool reversed = name.ends_with(kReversed);
   if (reversed) name.remove_suffix(kReversed.size());
   const auto* table = std::ranges::find(kTables, name == "gray" ? "grey" : name, &Table::name);
-  if (table == std::end(kTables)) return std::nullopt;
-  Colormap map;
-  for (const uint32_t rgb : table->rgb) map.colours_.push_back(colour_of(rgb));
-  if (reversed) std::ranges::reverse(map.colours_);
+  std::optional<Colormap> map = table == std::end(kTables) ? listed(name) : Colormap();
+  if (!map) return std::nullopt;
+  if (table != std::end(kTables)) std::ranges::transform(table->rgb, std::back_inserter(map->colours_), colour_of);
+  if (reversed) std::ranges::reverse(map->colours_);
   return map;
 }
 

@@ -14,9 +14,9 @@ class Colormap {
  public:
   static constexpr int kMostColours = 256;
 
-  // Each name may end in "_r", for the reverse.
   static std::vector<std::string> names();
-  // Also takes a list of 2 to kMostColours colours, such as "#000000 #ff8800 #ffffff".
+  // Also takes a list of 2 to kMostColours colours, such as "#000000 #ff8800 #ffffff". Either may end in "_r", for
+  // the reverse.
   static std::optional<Colormap> named(std::string_view name);
 
   // `position` runs from 0 to 1, and the end colours hold beyond.

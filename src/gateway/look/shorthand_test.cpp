@@ -331,5 +331,11 @@ TEST(Colormap, HasItsPublishedEnds) {
   EXPECT_EQ(Colormap::named("viridis_r")->at(0), (Rgb{253 / 255.0, 231 / 255.0, 37 / 255.0}));
 }
 
+TEST(Colormap, ListedColoursCanBeReversed) {
+  EXPECT_EQ(Colormap::named("#000000 #ff0000")->at(0), (Rgb{0, 0, 0}));
+  EXPECT_EQ(Colormap::named("#000000 #ff0000_r")->at(0), (Rgb{1, 0, 0}));
+  for (const char* name : {"_r", "#000000_r", "grey_r_r"}) EXPECT_FALSE(Colormap::named(name)) << name;
+}
+
 }  // namespace
 }  // namespace dlvr

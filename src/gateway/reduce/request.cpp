@@ -16,7 +16,7 @@ namespace {
 
 Fault bad_request(const std::string& message) { return {FaultKind::bad_input, "bad_request", message}; }
 
-Fault no_input() { return bad_request("dataset: must read a dataset, unless the weight, where or bins do"); }
+Fault no_input() { return bad_request("the expression must read a dataset, unless the weight, where or bins do"); }
 
 bool flag(const JsonField& object, std::string_view key) {
   const auto field = object.find(key);

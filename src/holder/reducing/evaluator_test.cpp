@@ -111,25 +111,26 @@ TEST(Evaluator, RoundsLogarithmsAndPowersOnce) {
 }
 
 TEST(Formula, RefusalsSayWhereAndWhy) {
-  const std::map<std::string, std::string> cases{{"", "character 1: expected a dataset"},
-                                                 {"a + ", "character 5: expected a dataset"},
-                                                 {"a b", "character 3: expected an operator"},
-                                                 {"a ^ 2", "written **"},
-                                                 {"(a", "expected )"},
-                                                 {"sqrt(a, b)", "expected )"},
-                                                 {"where(a, b)", "expected ,"},
-                                                 {"os.system(a)", "os.system is none of the functions"},
-                                                 {"__import__('os')", "expected a dataset"},
-                                                 {"0 < a < 1", "cannot be chained"},
-                                                 {"a * 1e999", "finite number"},
-                                                 {"`a b`", "no dataset can have"},
-                                                 {"2 * `a", "expected `"},
-                                                 {"a+b+c+d+e+f+g+h+i", "may read 8"},
-                                                 {repeated("(", 400) + "a", "nested 32 deep"},
-                                                 {repeated("-", 400) + "a", "nested 32 deep"},
-                                                 {repeated("a<a+a*(", 12) + "a", "nested 32 deep"},
-                                                 {repeated("a+", 128) + "a", "256 names"},
-                                                 {"a" + repeated(" ", 1000), "1000 bytes"}};
+  const std::map<std::string, std::string> cases{
+      {"", "character 1: expected a dataset"},
+      {"a + ", "character 5: expected a dataset"},
+      {"a b", R"(in the expression "a b", at character 3: expected an operator)"},
+      {"a ^ 2", "written **"},
+      {"(a", "expected )"},
+      {"sqrt(a, b)", "expected )"},
+      {"where(a, b)", "expected ,"},
+      {"os.system(a)", "os.system is none of the functions"},
+      {"__import__('os')", "expected a dataset"},
+      {"0 < a < 1", "cannot be chained"},
+      {"a * 1e999", "finite number"},
+      {"`a b`", "no dataset can have"},
+      {"2 * `a", "expected `"},
+      {"a+b+c+d+e+f+g+h+i", "may read 8"},
+      {repeated("(", 400) + "a", "nested 32 deep"},
+      {repeated("-", 400) + "a", "nested 32 deep"},
+      {repeated("a<a+a*(", 12) + "a", "nested 32 deep"},
+      {repeated("a+", 128) + "a", "256 names"},
+      {"a" + repeated(" ", 1000), "1000 bytes"}};
   for (const auto& [text, words] : cases)
     EXPECT_THAT([&] { parsed(text); }, testing::ThrowsMessage<Fault>(testing::HasSubstr(words))) << text;
 }
