@@ -300,8 +300,9 @@ class Client(Reductions):
     def ingest(self, name: str, outputs: Any, arrays: Any, **options: Any) -> list[Json]:
         """Loads the outputs of a simulation code that yt reads, as refined datasets. Returns their descriptions.
 
-        `outputs` is a pattern such as "plt*", a path, a dataset of yt's, or several of those. `arrays` is a field, such
-        as "density" or ("gas", "density"). A list of fields gives the datasets NAME_FIELD, beside each other.
+        `outputs` is a pattern such as "plt*", a path, a dataset of yt's, several of those, or a series of yt's.
+        `arrays` is a field, such as "density" or ("gas", "density"). A list of fields gives the datasets NAME_FIELD,
+        beside each other.
 
         The same call carries on after an interruption, and adds the outputs that have come since. With append=True the
         outputs may all be later than the dataset's. follow=True waits for new ones for ever, and a number does so until

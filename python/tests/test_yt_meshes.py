@@ -183,6 +183,18 @@ def test_a_run_with_no_known_scale_stays_in_its_own_units(tmp_path):
     assert (integral(scaled), scaled.time) == pytest.approx((8e3 * CUBE.mean(), 3e-3))
 
 
+@pytest.mark.parametrize("growth", [np.linspace, np.geomspace])
+def test_a_spherical_run_with_no_known_scale_stays_in_its_own_units_too(tmp_path, growth):
+    faces = growth(1, 4, 9), np.linspace(0, np.pi, 9), np.linspace(0, 2 * np.pi, 9)
+    bare = from_yt(athena(tmp_path / "a.athdf", faces, {"rho": CUBE}, "spherical_polar"), DENSITY)
+    assert (bare.length_units, bare.time_units, bare.units) == ("code_length", "code_time", "code_mass/code_length**3")
+    scales = {"length_unit": (1, "km"), "mass_unit": (1, "kg"), "time_unit": (1, "ms")}
+    run = athena(tmp_path / "b.athdf", faces, {"rho": CUBE}, "spherical_polar", units_override=scales)
+    scaled = from_yt(run, DENSITY)
+    assert (scaled.length_units, scaled.units) == ("cm", "g/cm**3")
+    assert integral(scaled) == pytest.approx(1e3 * integral(bare), rel=1e-3)
+
+
 def test_bare_corners_are_in_code_length_unless_other_units_are_named():
     run = uniform(length_unit=(8, "km"))
     assert from_yt(run, DENSITY, low=(0.5, 0, 0)).origin == [4e5, 0, 0]
@@ -362,3 +374,15 @@ def test_one_dataset_of_yts_is_one_output():
     first, second = nested(1), nested(2)
     assert listed(first) == [first]
     assert listed([first, second]) == [first, second]
+
+
+def test_a_series_of_yts_is_its_outputs_as_it_opens_them(tmp_path):
+    paths = [str(tmp_path / name) for name in ("a.athdf", "b.athdf")]
+    for path in paths:
+        athena(path, [np.linspace(0, 2, 9)] * 3, {"rho": CUBE})
+    prepared = []
+    series = yt.DatasetSeries(paths, setup_function=prepared.append, units_override={"length_unit": (1, "km")})
+    outputs = listed(series)
+    assert [output.parameter_filename for output in outputs] == paths
+    assert [output.length_unit.to_value("km") for output in outputs] == pytest.approx([1, 1])
+    assert prepared == outputs

@@ -23,7 +23,8 @@ def is_pattern(path: str) -> bool:
 def listed(outputs: Any) -> list[Any]:
     """Paths as strings, and yt's datasets. A pattern stands for the paths that match it now."""
     is_dataset = hasattr(outputs, "domain_dimensions")  # Iterating over one of yt's gives its parameters' names.
-    is_one = is_dataset or isinstance(outputs, str | os.PathLike) or not isinstance(outputs, Iterable)
+    is_several = isinstance(outputs, Iterable) or hasattr(outputs, "piter")  # yt's series iterate by their index.
+    is_one = is_dataset or isinstance(outputs, str | os.PathLike) or not is_several
     found: list[Any] = []
     for output in [outputs] if is_one else outputs:
         if not isinstance(output, str | os.PathLike):

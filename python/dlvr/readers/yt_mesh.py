@@ -17,6 +17,8 @@ _MOST_MISALIGNMENT = 0.25  # Of a cell. Some codes store the edges of their grid
 _PERIODIC = "", "x", "y", "z", "xy", "xz", "yz", "xyz"
 # yt reads no boundary conditions from these codes' files, and calls every run periodic.
 _PRESUMED_PERIODIC = {"AthenaDataset", "AthenaPPDataset", "EnzoEDataset", "GadgetDataset"}
+# These codes' files have no scales. yt notes that, but forgets it again if the grid is spherical.
+_WITHOUT_SCALES = {"athena", "athena_pp"}
 
 
 def _geometry_of(dataset: Any) -> str:
@@ -63,7 +65,8 @@ class Units:
     def __init__(self, dataset: Any) -> None:
         self._dataset = dataset
         self._system = dataset.unit_system
-        if getattr(dataset, "no_cgs_equiv_length", False) and not dataset.units_override:
+        has_no_scales = dataset.dataset_type in _WITHOUT_SCALES or getattr(dataset, "no_cgs_equiv_length", False)
+        if has_no_scales and not dataset.units_override:
             self._system = "code"
         elif str(self._system["length"]) == "code_length":
             self._system = "cgs"

@@ -24,7 +24,8 @@ def one_dataset(given: Any) -> Any:
     if hasattr(given, "ds"):
         raise BadVolume("give the whole dataset, and a region's corners as low= and high=")
     raise BadVolume(
-        f"from_yt takes one dataset of yt's, and not a {type(given).__name__}. For a series, write "
+        f"from_yt takes one dataset of yt's, and not a {type(given).__name__}. To keep a series' refinement, "
+        "write client.ingest(NAME, series, FIELD). For equal voxels, write "
         "client.upload(NAME, *(dlvr.from_yt(output, FIELD) for output in series))."
     )
 
