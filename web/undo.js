@@ -2,7 +2,7 @@
 
 import { button, byId, input } from "./dom.js";
 
-const WHEEL_REST_MS = 500;
+const WHEEL_REST_MS = 1000;
 
 /** @typedef {import("./model.js").Model} Model */
 
