@@ -128,6 +128,12 @@ def test_systemd_gets_a_unit_for_this_machine_alone(owner: Owner) -> None:
     ]
 
 
+@pytest.mark.parametrize(("lingers", "starter"), [("yes", "systemd"), ("no", "cron")])
+def test_root_decides_for_a_user_who_may_not_turn_lingering_on(owner: Owner, lingers: str, starter: str) -> None:
+    owner.has(loginctl=f'[ "$1" = show-user ] && echo Linger={lingers}', systemctl=SYSTEMCTL, crontab=CRONTAB)
+    assert f"{starter} starts it again" in owner.join("--data", owner.data).stdout
+
+
 def test_a_crontab_that_cannot_be_read_is_not_replaced(owner: Owner) -> None:
     owner.has(crontab='[ "$1" != - ] || touch "$HOME/replaced"; echo "Input/output error" >&2; exit 1')
     assert "Nothing starts it again" in owner.join("--data", owner.data).stdout

@@ -45,6 +45,17 @@ std::string read_crontab() {
   }
 }
 
+// Without it, the user's services end at logout, and do not start at boot.
+void require_lingering() {
+  const std::string user = std::to_string(getuid());
+  try {
+    output_of({"loginctl", "--no-ask-password", "enable-linger", user});
+  } catch (const Fault&) {
+    // A user who may not turn it on is refused even if root has done so.
+    if (output_of({"loginctl", "show-user", "--property=Linger", user}) != "Linger=yes\n") throw;
+  }
+}
+
 }  // namespace
 
 Autostart::Autostart(std::string name, fs::path program, fs::path config_file, fs::path log)
@@ -92,8 +103,7 @@ fs::path Autostart::unit_file() const {
 }
 
 void Autostart::add_unit() const {
-  // Without it, the user's services end at logout, and do not start at boot.
-  output_of({"loginctl", "--no-ask-password", "enable-linger", std::to_string(getuid())});
+  require_lingering();
   std::string machine;
   std::ifstream("/etc/machine-id") >> machine;
   write_private_text(
