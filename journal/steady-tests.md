@@ -137,3 +137,10 @@ Starving the browser, the first guess, did not make it fail. Its screenshot show
 `test_holders_leave_a_stalled_relay` failed once in its set-up, before any fault: each of 125 blocks of two fields had a holder in common. All nine holders were up.
 Shares follow measured speeds, so that happens if one holder of each group has found many idle cores while the others found less than one. **That cause is inferred,** since the logs have no speeds.
 On busy cores nine holders' speeds differed sixfold, and 2.6-fold with one core each. Both tests that load fields so now give each holder one core. They assert what they did before, and passed ten times side by side.
+
+## A block that would not stay lost
+
+The test of colours that lie apart kills all three holders of a block, and expects the frame to lack it. Once, on two busy cores, the frame was whole.
+Our first guess was a borrower's cache, but a task without lenders never looks there. The test had the short grace period of `dlvr up`, 20 s, after which holders also count as settled and copies move for balance.
+Its log shows regions moving just before the kills, so we infer that a spare copy was left. With six such tests on four busy cores, repair gave the block a new holder in seven of the 14 that got that far.
+That test and its sibling now have the grace period of a real cluster, and assert what they did before.

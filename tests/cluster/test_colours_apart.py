@@ -34,7 +34,7 @@ def blamed_for(block: int, frame: dlvr.Frame, cluster: Cluster) -> set[Node]:
 
 
 def test_they_come_from_holders_with_no_port_and_only_those_are_blamed_once_down(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "region_copies=0,0,0", holders=12)
+    cluster = start_cluster("--set", "region_copies=0,0,0", *NO_REPAIR, holders=12)
     loaded(cluster, timesteps=2)
     visible = draw(cluster).manifest["blocks"]["id"]
     block = min(visible, key=lambda each: len(homes_of(cluster, "density", each) & homes_of(cluster, "speed", each)))

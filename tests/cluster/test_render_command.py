@@ -186,6 +186,11 @@ def test_https_needs_the_right_certificate(cluster: Cluster, monkeypatch: pytest
     wait_for(lambda: render(url, "right.pem").returncode == 0, "a frame over HTTPS")
     assert "certificate" in render(url, "wrong.pem").stderr
     assert "certificate" in render(url.replace("127.0.0.1", "localhost"), "right.pem").stderr
+    assert "gone.pem, which is not a file" in render(url, "gone.pem").stderr
+
+    monkeypatch.setenv("DLVR_CA_FILE", "gone.pem")  # As after the loss of a site's folder.
+    Path("hosts.txt").write_text("localhost oslo holder,gateway,catalog")
+    dlvr("keys", "init", "--site", "site", "--hosts", "hosts.txt")
 
 
 def test_measuring_a_link_does_not_get_a_users_frames_refused(cluster: Cluster) -> None:

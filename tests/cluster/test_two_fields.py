@@ -13,6 +13,7 @@ from test_borrowing import REQUEST, borrowers_of, load_on_slow_holders
 from test_cuts_and_surfaces import violations
 from test_derived import loaded
 from test_reductions import FIELDS
+from test_unheard_holders import NO_REPAIR
 from traffic import Traffic, run, trouble
 from uploads import status_of
 
@@ -33,7 +34,8 @@ def assert_whole_and_right(cluster, client, colours):
 
 
 def test_colours_cross_no_link_if_they_lie_beside_and_are_fetched_if_not(start_cluster):
-    cluster = start_cluster("--set", "policy.schedule=borrow:1e9", holders=12)
+    # Repair, or a move for balance, would give the lost block a fourth copy.
+    cluster = start_cluster("--set", "policy.schedule=borrow:1e9", *NO_REPAIR, holders=12)
     client = loaded(cluster, timesteps=2)
     client.derive("entropy", "log10(heat / density**(5/3))")
     wait_for(lambda: (regions := status_of(cluster)["regions"])["copies"] == regions["wanted"], "the regions")

@@ -130,8 +130,8 @@ def opened(path: str | os.PathLike[str], array: str | None, order: str | None) -
         yield replace(FileArray(Path(path), partial(_open_array, array, order)).described(), path=str(path))
     except ImportError as error:
         raise BadVolume(
-            f"{path}: reading it needs a library ({error}). `{sys.executable} -m pip install 'dlvr[files]'` adds it, "
-            "as does the system's package of that name."
+            f"{path}: reading it needs a library ({error}). Install that for {sys.executable}, with pip or from the "
+            "system's packages. pip knows nrrd as pynrrd, and vtkmodules as vtk."
         ) from error
     except Exception as error:  # Each library has errors of its own for a damaged file.
         raise BadVolume(f"{path}: {error}") from error

@@ -95,7 +95,6 @@ void AccessOptions::add_to(CLI::App& command) {
   command.add_option("--token-file", token_file_, "A file that holds your token (or set DLVR_TOKEN)")->group(kGroup);
   command.add_option("--ca-file", ca_file_, "The authority that signed the gateways' certificates")
       ->envname("DLVR_CA_FILE")
-      ->check(CLI::ExistingFile)
       ->group(kGroup);
 }
 
@@ -108,6 +107,8 @@ Access AccessOptions::access() const {
     access.token = token;
   }
   access.token = clean_token(access.token);
+  if (dir_.empty() && !ca_file_.empty() && !std::filesystem::is_regular_file(ca_file_))
+    refuse("--ca-file or DLVR_CA_FILE names " + ca_file_.string() + ", which is not a file");
   access.ca_file = ca_file_;
   return access;
 }
