@@ -8,7 +8,7 @@ So the worst frames lost 10 to 20 dB to the way in which it was shared, and not 
 ## How it was measured
 
 600 slowed holders and six gateways on 32 cores with AVX-512, restarted for each run of 15 or 20 s, with one seed. Other programs took up to 4 cores.
-Such short runs give the cold start three times its weight. They were used for tuning, and the fresh seeds of [the benchmarks](../docs/benchmarks.md) are the check.
+Such short runs give the cold start three times its weight. They were used for tuning, and the fresh seeds of [the benchmarks](figures-before-0.6.0.md) are the check.
 A cell has the headline and the median in dB.
 
 ## What each step gained

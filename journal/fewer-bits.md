@@ -136,9 +136,9 @@ The whole scale model ran on a machine of its own: 48 holders, three timesteps o
 | 20413 | `1649f911` | 27.2 / 41.8 | 5.7% | 102 | 139 | 260 |
 | | `cfac9da9` | 47.4 / 48 | none | 129 | 150 | 1,200 |
 
-First pictures came later in all three pairs, also in the one whose host was calm. **The cause is still unknown.**
+First pictures came later in all three pairs, also in the one whose host was calm. The delay [did not show on the final build](figures-of-0.6.0.md#the-archives-first-picture).
 A later run, at about `48cf2893` with one timestep, a third of the cache and AVX-512, had 52 ms at the 95th percentile, so it did not show the delay. Its sketches were one task each, which read nothing and spent a seventh of its time decoding.
-0.5.0 was not run beside it. With three timesteps, a sketch's region may drop out of the cache more often.
+0.5.0 was not run beside it. We guessed, wrongly, that with three timesteps a sketch's region drops out of the cache more often.
 
 ## Playback
 

@@ -5,7 +5,7 @@
 The goal is a headline of 40 dB on 100,000 leaves in 12 tiers. [The first version](drawing-any-box.md#the-main-job-on-a-mesh) had 12.5 dB on a very busy host, and 17.6 on eight cores of its own.
 We expected the cure to be regions for subtrees, since only a leaf's three holders can draw it. **That guess was wrong.** The holders were evenly loaded (55% on average, 62% the busiest), and an overview had about 500 pieces, which their links and the gateway's could carry.
 
-All runs here are the one in [Benchmarks](../docs/benchmarks.md#frames-of-a-refined-mesh): 24 slowed holders that amount to 5.4 cores, two gateways and the catalog, on eight cores with AVX-512. Each starts with empty caches, and has 80 settled requests, so its headline is the mean of four frames.
+All runs here are the one of [the earlier figures](figures-before-0.6.0.md#frames-of-a-refined-mesh): 24 slowed holders that amount to 5.4 cores, two gateways and the catalog, on eight cores with AVX-512. Each starts with empty caches, and has 80 settled requests, so its headline is the mean of four frames.
 Other work kept the host's other cores busy.
 
 ## The roofline

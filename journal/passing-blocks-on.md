@@ -20,7 +20,7 @@ The third and fourth rows' "before" is the new loader with passing switched off,
 The rest is the timestep's last block, which goes straight to all three. So 250 TB of such data need 14 days of 1 Gbit/s.
 
 **The short load.** Its link needs 21 s, and it took 46. Forty puts share the link at first, so none ends for 9 s. Then the takes come in a bunch, and a slowed holder needs seconds to check each block.
-The file's second reading and the last block follow. Meanwhile the rebalancer, which sees four blocks a holder, copied a further 12%. All that is paid once for a load, but a long one in blocks of 256³ was not run.
+The file's second reading and the last block follow. Meanwhile the rebalancer, which sees four blocks a holder, copied a further 12%. We took all that to be paid once for a load, but [a longer one](figures-of-0.6.0.md#a-longer-load) paused between timesteps too.
 
 ## Who moves the block
 
