@@ -66,3 +66,4 @@ It then keeps its place, the viewer says so, and the value is remembered for a s
 - A degraded picture was drawn again on the event that fewer holders were down. That misses an absence between two looks, a return during a
   frame, and a first try that fails too. `web/retries.js` goes by the state at each look, with waits that double from 3 s to a minute.
   After three killed holders had returned, a refused slice used to stay for all of the 40 s that it was watched. Now it came in 1.7 s.
+- The loss of focus first counted as a new action. A press in the graph adds its point before the focus moves, so that drag was two steps.

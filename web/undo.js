@@ -54,7 +54,9 @@ function countActions(model) {
     };
     addEventListener(type, press, first);
   }
-  for (const type of ["click", "change", "focusout", "hashchange"]) addEventListener(type, begin, first);
+  for (const type of ["click", "change", "hashchange"]) addEventListener(type, begin, first);
+  // A press elsewhere may be what commits a field. The drag that follows is no part of that edit.
+  addEventListener("change", begin);
   const turn = (/** @type {WheelEvent} */ { timeStamp }) => {
     if (timeStamp - wheeledAt > WHEEL_REST_MS) begin();
     wheeledAt = timeStamp;

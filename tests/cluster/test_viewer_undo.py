@@ -104,6 +104,10 @@ def test_undo_and_redo_go_through_whole_actions(browser: Browser, cluster: Clust
     assert [view["clip"]["min"][0] for view in views[-2:]] == [31, 8]
     views.append(after(browser, browser.set, "dataset", "jet"))
     views.append(after(browser, type_in, browser, "limit", "40"))
+    # This press adds a point, and then takes the focus from that field.
+    point = ActionChains(browser.driver).move_to_element_with_offset(browser["editor"], -40, -40).click_and_hold()
+    wait_for(lambda: "runs from" in browser["value-facts"].text, "the editor's axis")
+    views.append(after(browser, point.move_by_offset(5, 10).release().perform))
 
     for view in views[-2::-1]:
         assert after(browser, press, browser, "z") == view
