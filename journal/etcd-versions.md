@@ -11,7 +11,8 @@ Release 0.5.0 ran only on etcd 3.4, which its makers no longer fix. They fix the
 | 3.5.30 | Debian unstable | By hand, as a step of the upgrades |
 | 3.6.18, 3.7.5 | Built from their source, against Debian's Go libraries, without the gRPC proxy and the tables | By hand: the same 31 files, and `test_etcd_versions.py` |
 
-Neither Debian nor conda-forge had 3.6 or 3.7, so **no regular test runs on those two,** and their makers' own binaries were not tried. `DLVR_ETCDS` names a folder of any versions for that file.
+Neither Debian nor conda-forge had 3.6 or 3.7, so **no regular test runs on those two,** and their makers' own binaries were not tried. A second look at conda-forge, at the end of this release's work, found nothing later than 3.4.16, so the upgrade to 3.6 was not repeated.
+`DLVR_ETCDS` names a folder of any versions for that file.
 
 Flags, the JSON gateway, the peer port, the certificate that is read for each connection, and the log's format needed no change. Only restoring moved, from `etcdctl` to `etcdutl`.
 

@@ -108,3 +108,23 @@ These still pass, but may prove nothing, because they accept a refused deletion 
 With 400,000 seeds in place of 5,000, the model found the old rule's loss at seed 93,767, which is too far for the suite, so a cluster test holds it. With the new rule it found something else at seed 181,611.
 Six of nine holders were drained, old images forgot that, and the six were started while the others were down. They alone confirmed a deletion. A restore then shut them out, and the dataset came back.
 A deletion is now refused while unheard holders of three groups are down, since all who know of a drain could be among them. We first used the uploads' rule, which also waits for holders that are up, and that refused a deletion during any long listing.
+
+## An unlucky operator, on real processes
+
+The model test has no real etcd, disks or commands. So a script, by a model that had not written the code, played an operator at random on eight holders in four groups, with two gateways and only six names for its uploads.
+Four of its seven seeds began under 0.5.0, and kept that release's back-ups, images and deletions through the upgrade. Each ran for three or four minutes, at `576a8541`.
+
+| what it did | times |
+|---|---|
+| Saved a dataset, by an upload or a copy | 113 |
+| Deleted one, and got a confirmation | 74 |
+| Deleted one, and got a 503 or no answer. In 22 deletions, every process was killed within 40 ms of the call. | 22 |
+| Lost the catalog, restored any earlier back-up, or put any earlier images back. Half of the time, both gateways lost their disks too. | 76 |
+| Killed every process at rest | 17 |
+| Kept a hidden dataset, or deleted one | 16 and 20 |
+
+At each start, holders of up to two groups stayed off, and after a loss they were written off. A client asked 25,000 times for the list and for a deleted dataset's block.
+**No dataset whose deletion was confirmed was listed or served again.** No other was hidden unless the script had tried to delete it, and in 24 audits every saved one read back whole.
+Holders' disks were never lost or rolled back, and no holder was drained. The script was not kept.
+
+Two messages of `dlvr recover` can mislead. It prints `deleted again: NAME` for a dataset that it has only hidden. And it can warn that nothing proves some blocks of a hidden dataset, which it calls `NAME~ID`, and exit with 3 for that.

@@ -10,7 +10,7 @@ The program needed glibc 2.35 and a dozen of Debian 12's shared libraries. So it
 
 The first guess was that `-static` would do. But Debian has no static Highway, fmt, spdlog or toml++, and its static xxHash lacks the choice of vector code.
 `src/tools/portable` supplies those. The last three are compiled once from their own headers. Of Highway the program calls two functions, and of xxHash's dispatcher two.
-So the portable file hashes with AVX2 where the ordinary one would use AVX-512. That cost has not been measured, since this machine has no AVX-512.
+So the portable file hashes with AVX2 where the ordinary one would use AVX-512. [No cost of that shows](#as-fast-and-the-same-bits).
 
 A static glibc still loads the machine's plug-ins for name look-ups, which would bring in a second glibc. The program restricts itself to the two that are built in.
 
@@ -18,6 +18,23 @@ Three holders of this build ran as user 1234, in roots of Debian 11.11 and 13.8 
 and drew a frame that passed `dlvr verify`.
 
 One link line named `pugixml`, which CMake took for its target of that name, and so linked the shared library into a "static" file. `test_it_loads_no_library` caught it.
+
+## As fast, and the same bits
+
+Each build ran a whole cluster of three holders on eight cores of an EPYC with AVX-512, with its data in memory. It loaded 512³ voxels in blocks of 128³, restarted the holders, and drew frames of 1024² in full detail.
+The builds took turns, the ordinary one first. These are the holders' processor seconds in each of three runs, with the wall time in brackets.
+
+| | ordinary | portable |
+|---|---|---|
+| Loading | 10.1, 8.6, 8.9 (4.2, 3.5, 3.7) | 9.9, 9.1, 9.3 (4.4, 3.6, 3.9) |
+| The first frame after a restart | 2.7, 2.4, 1.6 (0.55, 0.47, 0.35) | 3.0, 2.6, 1.8 (0.60, 0.52, 0.41) |
+| Eight further frames | 12.4, 11.5, 11.0 (2.6, 2.4, 2.2) | 11.6, 11.5, 12.1 (2.3, 2.3, 2.4) |
+| Reading every block | 1.0, 1.1, 0.9 (3.7, 3.7, 3.4) | 0.9, 1.2, 0.9 (3.4, 3.5, 3.5) |
+
+In all six runs one holder's 64 packs, the nine frames' pixels and the blocks that were read were the same, bit for bit. The packs were compared without their first 24 bytes, which depend on the dataset's id.
+
+The portable file's first frame was a tenth slower in all three pairs, so that was measured again: twelve times each, with the portable file first, on two cores of a busy machine.
+It took 1.74 processor seconds on average (1.2 to 2.6), against 1.72 (1.0 to 2.6). Its loads took about 3% more processor time in both series, which is less than the runs differ.
 
 ## Lending without root
 
@@ -33,6 +50,10 @@ The regular tests have stand-ins for systemd and cron. The real ones were tried 
 Both holders outlived their logins and a hard reset, and the first also a kill. `dlvr leave` left only the user's own line in the crontab.
 
 That machine showed a bug. A holder follows `dlvr lend` by executing itself again, and closed its files with a flag of Linux 5.11. On 5.10 it found its own port taken, and exited. It now marks each file itself.
+
+A second trial followed the manual in an emulated Debian 12, with two users who logged in by ssh. It found another bug. Root had let one of them linger, but without polkit `loginctl enable-linger` refuses a user even then, so that user got cron.
+`dlvr join` now asks whether lingering is on before it gives up. With that, one user got systemd and the other cron. Both holders took blocks, and came back after a hard reset and after a kill.
+Both also followed `lend`, `pause`, `resume`, a replaced program, a move of their data, a drain and `leave`. That left no unit, and only the user's own line in the crontab.
 
 Holders joined as user 1234 in roots of Debian 11.11 and 13.8, and in an empty one. Each, with the other two stopped, drew a frame that passed `dlvr verify`.
 
@@ -51,3 +72,13 @@ At `0d235dfb`, in a root of 13.8, `scripts/demo` works and every target builds. 
 Every failure among those is mended. Since five faults turned up in that part, the rest may well have more.
 
 A package that was built on Debian 12 and unpacked, and `pip install` from a local git URL, each drew a frame outside the checkout. pip 23.0 wants that URL as `git+file://localhost/PATH`.
+
+## The package, really installed
+
+`apt-get install` put the package into a minimal root of Debian 12, which had neither the checkout nor a compiler. An ordinary user started a cluster there, loaded a `.npy` and an HDF5 file, and drew frames with the command and with the package's Python client.
+The same worked with a client that pip had installed from a local git URL, with its dependencies from Debian. The frames passed `dlvr verify`.
+
+## Systems that were not tried
+
+Nothing has run on Ubuntu, RHEL, Rocky, SUSE or Alpine, or under a real batch system. **Whether Ubuntu 24.04 has every package of `scripts/packages.txt` is still unknown,** since its archive was out of reach and a search of public pages did not settle it.
+`scripts/packages-test.txt` probably cannot be installed there. It names Debian's `chromium`, and [a report from 20.04](https://github.com/Salamek/chromium-kiosk/issues/29) shows that Ubuntu has no package of that name.
