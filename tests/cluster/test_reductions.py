@@ -308,7 +308,7 @@ def test_http_gives_a_line_for_each_timestep(cluster):
         ({"weight": "absent"}, 404, "absent"),
         ({"weight": "elsewhere"}, 400, "same shape"),
         ({"dataset_id": "0" * 16}, 409, "made again"),
-        ({"timesteps": [0, 3]}, 404, "no 3"),
+        ({"timesteps": [0, 3]}, 404, "no timestep 3"),
         ({"dataset": "elsewhere", "timesteps": [0, 1]}, 409, "only 0 of"),
         ({"timestep": 0, "timesteps": "all"}, 400, "cannot go with"),
         ({"axis": "z"}, 400, "for a projection"),
