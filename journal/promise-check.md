@@ -1,12 +1,121 @@
 # Checking every promise under faults
 
-Do the promises hold with default settings, while nodes of every role fail under load? A model that wrote none of the fixes checked 0.5.0 from outside.
+Do the promises hold with default settings, while nodes of every role fail under load? A model that wrote none of the code checked 0.6.0 from outside. [The check of 0.5.0](#the-check-of-050) follows it.
+
+**No run had a wrong pixel, a wrong number, a lost block or a late frame.** Two promises were broken, both by [known issues](../docs/known-issues.md): two frames had holes with no fault, and one refusal took 388 ms.
+
+## Method
+
+A recorder notes all that clients send and get, and a checker holds that record against the promises. Neither is kept in this repository. They are those of the check of 0.5.0, with these additions:
+
+| what is new | how it is checked |
+|---|---|
+| Fewer bits, and parts | The separate ray caster rounds voxels and cuts steps at parts' faces, as the manifest says. Close views of blocks of 128³ provoke both. |
+| Spoiled caches | Running holders' parts and regions are deleted, truncated or have bits flipped. That counts as no fault, so it excuses no hole. |
+| Refined datasets | Random trees of three tiers, with partial leaves and gaps without data. The checker builds each tier's field with NumPy, and tries every ray against every leaf. |
+| Sealed datasets | Two half-loaded datasets, one of them refined, are offered the same bytes, other bytes and new blocks all along. They are also copied, and the copies are finished and drawn. |
+| Uploads that holders pass on | Blocks of 64³ and 128³, with up to half of the holders dialling out. Loaders are killed, or paused for up to 10 s. |
+| Packs of version 4 | At the end, every piece's checksum is tested. A copy counts only if its table has the checksum of the voxels that were confirmed. From run 61021 on, the disks are also listed straight after a load. |
+| `margins_differ` | It must be the answer if two racing volumes have both won blocks, and never otherwise. |
+| The Python client | From run 61014 on, it must end on time whatever the gateways do. Other requests are not timed while their own gateway is out. |
+| The machine | Two threads on each core note how late they wake. An ordinary one shows a crowded core, and a real-time one a core that did not run. |
+
+A cluster has 10 to 14 holders that are slowed 2 to 6 times, 3 gateways and 5 catalog members. It shares eight cores with the recorder. Its disks are in memory, unless a run says otherwise.
+Limits are 300 ms to 2 s. Pixels are compared at 96 random places in each frame. Frames with cuts, surfaces, a second field or transparency are judged by `dlvr verify`, which is not independent of the project.
+
+### Does the checker see faults?
+
+- **A fault in the product.** One build ignored the checksums of tiles. With bits flipped in every cached part, it drew 7 wrong frames of 30, and the real build none (seed 61018, with 3,000 pixels a frame).
+  That run slows the block's own holders so that the cache is used. **Two mixed runs of the faulty build, 61008 and 61013, did not find it.** One only deleted parts, and the other damaged them on two holders at a time.
+- **Forged records.** Of 39 forgeries, 37 were caught. One of the others was a hole that was reported under another promise, and 40 further holes were all caught.
+  The last was a manifest that left out its `bits`. The scheduler chooses bits that hardly show, so none of 36 such frames changed by more than the margin. With `bits:4` forced, 80 of 254 did, which is why run 61019 forces it.
+
+## The runs
+
+All are on `576a8541`, but for 61021, which is on `c918c189`. *Stall* is the longest that the machine kept a thread waiting. *Disks* were wiped, rolled back or damaged.
+
+| seed | faults | seconds | outages | disks | final frames | stall, ms | breaches |
+|---|---|---|---|---|---|---|---|
+| 61001 | None | 30 | 0 | 0 | 224 | 24 | |
+| 61002 | Any two nodes, with two part-time holders | 60 | 12 | 4 | 357 | 24 | |
+| 61003 | Caches and holders, slowed 3 to 12 times | 60 | 10 | 3 | 392 | 26 | |
+| 61004 | A restore of the catalog | 60 | 18 | 5 | 415 | 46 | |
+| 61005 | Holders, on 200 Mbit/s, half of them dialling out | 60 | 9 | 5 | 406 | 44 | |
+| 61006 | A restore and two empty catalogs, with any two nodes between | 110 | 47 | 19 | 685 | 63 | |
+| 61007 | A power cut, a whole group, and four holders at once | 110 | 37 | 3 | 812 | 20 | |
+| 61008 | As 61003, with the faulty build | 25 | 2 | 2 | 168 | 24 | One frame with holes |
+| 61009 | Gateways | 50 | 9 | 0 | 207 | 15 | |
+| 61010 | Any two nodes, on a real disk | 110 | 23 | 9 | 960 | 50 | |
+| 61011 | None, at twice the load, with limits from 100 ms | 50 | 0 | 0 | 1,005 | 18 | |
+| 61012 | Catalog members, and a catalog that stutters | 70 | 296 | 3 | 609 | 22 | |
+| 61013 | Flipped caches, with the faulty build | 22 | 2 | 0 | 150 | 23 | |
+| 61014 | Gateways | 60 | 9 | 4 | 433 | 48 | |
+| 61015 | Flipped bits in saved blocks, with a quick scrub | 60 | 1 | 4 | 517 | 17 | |
+| 61016 | A gateway's link to the catalog stalls four times | 40 | 0 | 0 | 359 | 34 | |
+| 61017 | Drains and holders | 60 | 10 | 1 | 523 | 24 | |
+| 61019 | Caches and holders, slowed 2 to 16 times, with 4 bits forced | 60 | 17 | 0 | 538 | 22 | |
+| 61020 | Holders, slowed 6 to 30 times, at twice the load, with limits from 100 ms | 60 | 6 | 3 | 633 | 16 | One frame with holes |
+| 61021 | Any two nodes, on 300 Mbit/s, half of the holders dialling out | 90 | 15 | 5 | 762 | 38 | One late refusal |
+
+In 61004 the recorder waited for a sentence that `dlvr recover` no longer prints. So it took 47 s for a recovery, in which refusals are excused. Run 61006 does not have that flaw.
+
+## Each promise
+
+These are the promises of the brief, the contract and [the manual](../docs/promises.md), and the counts are of the runs above.
+
+| promise | cases | broken |
+|---|---|---|
+| A final frame arrives within its limit plus 200 ms | 10,155 | 0 |
+| A refusal arrives within 200 ms | 4,107 | **1** |
+| The Python client ends on time, with or without a gateway's fault | 721 | 0 |
+| A frame equals the reference, and lists every block that shows | 24,836 | 0 |
+| … of the 18,972 that the separate ray caster drew: with fewer bits; with parts; with both, after caches were spoiled | 7,300; 4,179; 803 | 0 |
+| … of refined datasets; of sealed ones; of large blocks that were loaded during the run | 4,692; 1,408; 452 | 0 |
+| No holes without a fault: final frames; previews | 6,730; 9,061 | **2**; 0 |
+| No holes with one or two holders lost or slowed: the same | 3,899; 4,753 | 0; 0 |
+| Detail follows importance, unless an event says why | 24,853 | 0 |
+| A `timeout`'s work was sent, had a chance and was not cut short; a `failure` was real | 322; 137 | 0; 0 |
+| Frames never go backwards | 18,828 | 0 |
+| Confirmed blocks are on three disks in three groups: at once; at the end | 3,098; 94,807 | 0; 0 |
+| A saved block can be read; a read is exact | 117,564; 118,586 | 0; 0 |
+| A sealed dataset takes no new block or timestep | 648 | 0 |
+| A copy succeeds; a tree reads back | 128; 1,124 | 0; 0 |
+| `margins_differ` comes just when two volumes have won blocks | 28 | 0 |
+| Reductions equal NumPy's; boxes of voxels are exact | 2,517; 1,007 | 0; 0 |
+| No answer shows a deleted dataset, over 784 deletions | 222,097 | 0 |
+| A revoked token is refused | 25,890 | 0 |
+
+Loaders were killed 108 times and paused 102 times. Holders passed blocks on in 285 loads.
+
+**Not checked:** whether a refusal for time was needed, fair shares, narrow links to users, the viewer, loaders' file formats, hidden datasets that are kept, and the figures of speed and quality.
+No loader was cut off other than by pausing it. A killed process keeps what it has not synced, so no run shows that a sync happened. The upgrade was checked apart.
+
+## What broke
+
+**Holes with no fault.** Both frames had surfaces and `every_ray`, with limits of 500 and 300 ms. Their manifests were true, and named timeouts.
+The machine did not cause them, since it stalled for 24 ms at most. The faulty build did not cause the first, since nothing had been damaged yet.
+
+Each sketch was forecast to end at about 200 ms, which is also the last moment for a refusal, and neither was found to be behind then. The first came in the load's first 20 ms.
+Other users' frames then arrived, the holders' measured speed fell by 38%, and four of its seven pieces were still open at 604 ms. The second lacked one piece of eight at 426 ms.
+With `every_ray`, a sketch has nothing cheaper to fall back on. `KnownIssues.ASketchThatSlowsDownAfterAdmissionLeavesHolesWithNoFault` shows this case, and it was not mended.
+An earlier run on two cores also had a frame of 500 ms with holes. Its record was not examined, so that it had this cause is a guess.
+
+**A late refusal.** A frame of a deleted dataset got its 404 after 388 ms. Two catalog members were paused, and the others had elected a new leader a second before. The machine did not stall.
+The same request had just been refused as `no_time`, with a suggested limit of 10 s. That was on time, but its message blames the load, though the dataset did not exist.
+
+**Flagged, but allowed by the manual.** A gateway that was cut off from the catalog refused 17 calls with `catalog_down`, `from_memory` or `outcome_unknown`, and a revocation through it took 9.4 s.
+The contract has no 503 for the four of those that only read. Fourth copies, and those of racing uploads' losers, were still on disks at the end of five runs.
+A timestep's histogram is refused with `margins_differ` too, as its frames are.
+
+## The check of 0.5.0
+
+A model that wrote none of the fixes checked 0.5.0 from outside.
 
 **No run had a wrong pixel, a wrong number, a lost block or a late final frame.** Of 312 promises, **206 held, 10 broke and 96 were not checked**.
 Nine broke here: by a few holes and late refusals, by refusals, delays and old lists at a gateway without its catalog, and in two smaller ways.
-The tenth, K9, is a [known loss](../README.md#known-issues) that other tests show, and that these runs did not provoke.
+The tenth, K9, was a known loss that other tests showed, and that these runs did not provoke. [Sealing](sealing.md) has since closed it.
 
-## Method
+### Method
 
 The promises are those of the brief, the contract and the manual of 0.4.0, numbered by section. Where the manual is laxer, the brief and the contract count.
 A recorder, which is not kept in this repository, notes all that clients send and get, and a checker holds that record against the promises.
@@ -26,7 +135,7 @@ A recorder, which is not kept in this repository, notes all that clients send an
 | `788e32e1` | `restore` 53001, `operator` 53002, `all` 53003, `links` 53004, 53007, 53010, `heavy` 53005, `catalog` 53008, `flips` 53009, `owners` 53011, `gateways` 53012; `none` 53006, with holders slowed 10 to 60 times and limits from 100 ms; `holders` 53013, with 20 slow holders and close views | all |
 | `b3f35c09` | `restore` 54001, `operator` 54002, `all` 54003 | all |
 
-## Each promise
+### Each promise
 
 *Held* means that the promise was exercised and no case broke it. Many promises have several clauses, and a probe tries the main ones, often once. A breach on any of the commits counts.
 
@@ -53,7 +162,7 @@ A recorder, which is not kept in this repository, notes all that clients send an
 | **Dialling out:** holders with no open port work through relays | D1 | D3 | | D2, D4, D5 |
 | **Upgrading** from 0.3.0 to 0.4.0 | | | | U1–9 |
 
-## What broke
+### What broke
 
 | promise | what happened |
 |---|---|
@@ -67,7 +176,7 @@ A recorder, which is not kept in this repository, notes all that clients send an
 | P20: the automatic scale is log for a skewed field | Noise that spans 9 or 12 decades gets a linear scale, as in 0.4.0. The same values, sorted, get a log scale. Probably the summaries overestimate the upper quartile. |
 | J5: a projection's first line has the `description` | It is in the first timestep's line, which follows the picture's parts. |
 
-## Counts
+### Counts
 
 The 32 runs had 1,260 outages and 80 harmed disks.
 
@@ -87,14 +196,14 @@ The 32 runs had 1,260 outages and 80 harmed disks.
 
 The checker also flags fourth copies (488), the copies of racing uploads' blocks that were never saved, and uploads that are refused without a catalog. The promises allow these, so they are not counted.
 
-## What this cannot tell
+### What this cannot tell
 
 - **Time.** The runs shared eight cores with each other and with the test suite. Those cores were 1% to 38% idle, and the recorder lagged by up to 168 ms. Nothing was forgiven for that, so a hole or a slightly late refusal may be the machine's.
   Whether a refusal was needed, fair shares, and all figures of speed and quality could not be judged. Two more runs were discarded, because the machine's disk filled up.
 - **Scale and hardware.** There were no large fleets, narrow client links, true power cuts or read-only disks. K3 and K17 were tried by killing every process.
 - **Left out.** The viewer, the package's installation, hostile holders, and limits on memory. The upgrade from 0.3.0 was not run, but a dataset and a token of 0.4.0 survived one to 0.5.0.
 
-## Earlier checks
+### Earlier checks
 
 These used a list of 236 promises, and 12 holders that were slowed 3 to 60 times, so their rates of holes do not compare with those above. None had a wrong pixel, a wrong number or a lost block.
 
