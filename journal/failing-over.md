@@ -41,3 +41,9 @@ With holders slowed tenfold at once, the viewer's request was refused by its sec
 Finer work's delay now counts for a third of the frame's time at most, and 96 runs of 96 passed.
 
 Slowed sixtyfold, holders still take 2 to 4 s for sketches that are forecast at 0.4, probably since taking and declining the finer passes' orders uses up their processors. Those frames can be black, and that case of the test is an expected failure.
+
+## A second gateway's refusal
+
+On separate machines, about half of the refusals were a second gateway's. The first had seemed silent while its PNG was held up, and the second had too little time.
+`d1ba95ee` made `dlvr bench` count the first gateway's frame if that came in time, as Python and the command do. It was reverted, because it flattered: the viewer hangs up on a gateway that it leaves, and so shows the refusal.
+The cure is for the viewer to keep both gateways in the race. That was not built.

@@ -23,7 +23,7 @@ struct ReceivedFrame {
 struct Case {
   std::optional<Verdict> verdict;
   double deadline_ms = 0;      // That of its first sending.
-  double ended_ms = INFINITY;  // When its best timely ending came, on any stream.
+  double ended_ms = INFINITY;  // When its first timely ending came, on any stream.
   std::vector<ReceivedFrame> frames;
   Violations found;
 };
@@ -66,13 +66,7 @@ double ending_ms(const StreamRecord& record, int64_t seq) {
   return ending == record.answers.end() ? INFINITY : ending->at_ms;
 }
 
-// As in the clients, one gateway's refusal waits for the others' answers.
-bool is_better(Outcome outcome, double ended_ms, const Case& than) {
-  return than.ended_ms == INFINITY || std::pair(outcome == Outcome::refused, ended_ms) <
-                                          std::pair(than.verdict->outcome == Outcome::refused, than.ended_ms);
-}
-
-// Of a request that went to several gateways, the best ending within its first deadline counts.
+// Of a request that went to several gateways, the first ending within its first deadline counts.
 void file_outcome(const SentRequest& request, Outcome outcome, double ended_ms, Case& of) {
   if (!of.verdict) {
     of.verdict = {.sent_ms = request.at_ms};
@@ -81,7 +75,7 @@ void file_outcome(const SentRequest& request, Outcome outcome, double ended_ms, 
   if (outcome == Outcome::lost) return;
   if (outcome == Outcome::late) {
     if (of.verdict->outcome == Outcome::lost) of.verdict->outcome = outcome;
-  } else if (is_better(outcome, ended_ms, of) && (ended_ms <= of.deadline_ms || request.at_ms == of.verdict->sent_ms)) {
+  } else if (ended_ms < of.ended_ms && (ended_ms <= of.deadline_ms || request.at_ms == of.verdict->sent_ms)) {
     of.ended_ms = ended_ms;
     of.verdict->outcome = outcome;
   }
