@@ -10,11 +10,16 @@ The two builds took turns on the same fresh seeds, alone on a virtual machine wi
 |---|---|---|---|---|---|---|---|
 | Main, 40811–40813 | 0.5.0 | 33.2, 36.4, 27.8 | 48, 48, 46.2 | 264, 246, 302 | 194, 173, 199 | none | 11, 203, 685 |
 | | 0.6.0 | 41.8, **22.0**, 32.3 | 48, 48, 47.2 | 220, 395, 288 | 163, 185, 177 | none | 9, 260, 513 |
+| Busy, 40821–40823 | 0.5.0 | 18.7, 22.2, 21.1 | 28.3, 28.8, 27.9 | 427, 391, 369 | 263, 259, 248 | none | 20, 12, 35 |
+| | 0.6.0 | 24.4, 21.8, 23.4 | 32.3, 31.7, 31.8 | 390, 470, 408 | 268, 291, 264 | none | 5, 44, 75 |
 | Thin links, 30741–30743 | 0.5.0 | 17.1, 19.3, 14.4 | 36.3, 37.4, 36.1 | 512, 515, 1,311 | | 0.8 to 1.8% | 7, 5, 17 |
 | | 0.6.0 | 23.4, 21.8, 22.8 | 41.0, 39.6, 40.5 | 582, 623, 645 | 354, 345, 294 | none | 15, 23, 15 |
 
 **These runs of Main show no gain.** The pairs differ by +8.6, −14.4 and +4.5 dB, and only the first had a calm host. In the run of 22.0 dB, 4% of the frames were under 30 dB. We did not get its frames, so the cause is not known.
 An [earlier build](other-fields.md#what-stands-in-the-way) gained 7.0, 0.7 and 1.6 dB on other seeds.
+
+Busy's median gains 2.9 to 4.0 dB, and its share of frames under 30 dB falls from 66–78% to 23–34%. Its headline differs by +5.7, −0.4 and +2.4 dB, which is within the spread of one build.
+Its gaps are longer in all three pairs, and its first pictures later in two. Holders use about 1.1 cores more. [The roofline](feedback-in-a-crowd.md#the-goals-against-the-roofline) shows what stands in the way of its aims.
 
 Thin links gain 2.5 to 8.4 dB, and no longer refuse frames. Their first pictures came 70 to 110 ms later in two pairs of three.
 
