@@ -7,6 +7,8 @@ One page for each key design decision: the problem, the options with their numbe
 | frames | [first-version](first-version.md) | What are later gains measured against? |
 | | [figures-of-0.2.0](figures-of-0.2.0.md) | What did that release measure? |
 | | [figures-before-0.3.0](figures-before-0.3.0.md) | What did the builds on the way to the next measure? |
+| | [figures-before-0.6.0](figures-before-0.6.0.md) | What did the builds before this release measure? |
+| | [figures-of-0.6.0](figures-of-0.6.0.md) | What does 0.6.0 gain on 0.5.0, and where does a first picture's time go? |
 | | [separate-machines-before-0.3.0](separate-machines-before-0.3.0.md) | And on 100 and 600 machines? |
 | | [layout](layout.md) | Blocks alone, cubes, or coarse regions? |
 | | [score](score.md) | Which blocks matter, going by 192 bytes of each? |
@@ -58,6 +60,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [loop-steps](loop-steps.md) | What held up a gateway's loop at full size? |
 | | [idle-clusters](idle-clusters.md) | Why was an idle cluster slower at full detail than 0.2.0? |
 | | [where-the-time-goes](where-the-time-goes.md) | What does a frame wait for at full size, and how far is it from the limit? |
+| | [true-size-with-bits-and-parts](true-size-with-bits-and-parts.md) | What does 0.6.0 give at full size, and why were frames late? |
 | | [simulator-at-full-size](simulator-at-full-size.md) | How close does the simulator come to real machines? |
 | loaned machines | [part-time-holders](part-time-holders.md) | What happens when a third of the holders leave every night? |
 | | [dialling-out](dialling-out.md) | Who dials whom, and how do two holders behind firewalls meet? |
@@ -121,6 +124,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [faint-bins](faint-bins.md) | What becomes of bins below float32's range? |
 | | [viewer-results-and-digits](viewer-results-and-digits.md) | What is a number on the page of, and how many digits does it need? |
 | | [viewer-verdict](viewer-verdict.md) | Who says that a picture is current? |
+| | [viewer-undo](viewer-undo.md) | How do edits survive other edits, and how are they undone? |
 | | [first-picture](first-picture.md) | What does a dataset's name alone show? |
 | | [clients](clients.md) | How do clients fail over? |
 | | [failing-over](failing-over.md) | And at peak traffic? |
@@ -132,6 +136,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [audit](audit.md) | Which promises were found broken? |
 | | [promise-check](promise-check.md) | Do the promises hold with default settings, under faults and load? |
 | | [upgrading-to-0.4.0](upgrading-to-0.4.0.md) | Does a cluster of 0.3.0 keep everything? |
+| | [upgrading-to-0.6.0](upgrading-to-0.6.0.md) | Does a cluster of 0.5.0 keep everything, with nodes killed during the conversion? |
 | | [steady-tests](steady-tests.md) | What could make a sound build fail its tests? |
 | | [ci](ci.md) | Where did CI's half hour go? |
 | | [real-machines](real-machines.md) | What did real networks and power cuts teach? |
