@@ -7,6 +7,7 @@ import http.server
 import ssl
 import subprocess
 import threading
+import time
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
@@ -96,7 +97,8 @@ def test_a_holder_cannot_pose_as_a_server_of_its_name(machine: Path) -> None:
 def test_an_expired_certificate_is_called_that(machine: Path) -> None:
     site, keys = machine.parents[1], machine / "gateway/keys"
     (hosts := machine / "hosts.cnf").write_text("subjectAltName=DNS:localhost")
-    sign_again(keys / "cluster.pem", site / "cluster-ca.pem", "-days", -1, "-extfile", hosts)
+    sign_again(keys / "cluster.pem", site / "cluster-ca.pem", "-days", 0, "-extfile", hosts)
+    time.sleep(1.1)  # It may hold through the second in which it was signed.
     with https_server(keys) as (url, _):
         access = "--url", url, "--token-file", site / "admin-token", "--ca-file", site / "cluster-ca.pem"
         assert "has expired" in dlvr("status", *access, check=False).stderr

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -39,6 +40,25 @@ def read(client, tmp_path):
     return read
 
 
+def vtk_curve(opacities):
+    curve = vtkPiecewiseFunction()
+    for opacity in opacities:
+        curve.AddPoint(*opacity)
+    return curve
+
+
+def with_steps_spelled_out(opacities):
+    """VTK's manual says that a sharpness of 1 is a step, and so it is in 9.1. But 9.3.0 draws a steep curve."""
+    if vtk_curve([(0, 0, 0.5, 1), (1, 1, 0.5, 0)]).GetValue(0.49) == 0:
+        return opacities
+    points = list(opacities)
+    for (start, before, midpoint, sharpness), (end, after, *_) in pairwise(opacities):
+        if sharpness == 1:
+            edge = start + midpoint * (end - start)
+            points += [(edge - 1e-6, before, 0.5, 0), (edge, after, 0.5, 0)]
+    return points
+
+
 @pytest.mark.parametrize("space", ["RGB", "HSV", "Wrapped", "Lab", "Diverging", "Step"])
 def test_colours_and_opacities_are_vtks(read, space):
     random = np.random.default_rng(3)
@@ -49,12 +69,11 @@ def test_colours_and_opacities_are_vtks(read, space):
         stated = {"ColorSpace": "HSV", "HSVWrap": 1} if space == "Wrapped" else {"ColorSpace": space}
         style = read([stated | {"RGBPoints": colours.ravel().tolist(), "Points": opacities.ravel().tolist()}])
 
-        theirs, their_curve = vtkColorTransferFunction(), vtkPiecewiseFunction()
+        theirs, their_curve = vtkColorTransferFunction(), vtk_curve(with_steps_spelled_out(opacities))
         getattr(theirs, f"SetColorSpaceTo{stated['ColorSpace']}")()
         theirs.SetHSVWrap(space == "Wrapped")
-        for colour, opacity in zip(colours, opacities, strict=True):
+        for colour in colours:
             theirs.AddRGBPoint(*colour)
-            their_curve.AddPoint(*opacity)
         ours = [list(bytes.fromhex(colour[1:])) for colour in style["colormap"].split()]
         expected = [theirs.GetColor(value) for value in np.linspace(values[0], values[-1], len(ours))]
         np.testing.assert_allclose(ours[1:], 255 * np.array(expected[1:]), atol=1)
