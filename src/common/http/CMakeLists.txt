@@ -1,1 +1,1 @@
-dlvr_folder(http USES base LINKS Boost::headers OpenSSL::SSL Threads::Threads)
+dlvr_folder(http USES base TEST_USES net LINKS Boost::headers OpenSSL::SSL Threads::Threads)
