@@ -36,7 +36,8 @@ _SAMPLED_TIMESTEPS = 16
 
 # Players need 4:2:0 colour, which needs even sides. They guess at whatever of its encoding a file does not state.
 _MP4_OPTIONS = (
-    "-vf pad=ceil(iw/2)*2:ceil(ih/2)*2,scale=out_color_matrix=bt709:out_range=tv:flags=accurate_rnd+full_chroma_inp "
+    "-vf pad=ceil(iw/2)*2:ceil(ih/2)*2,scale=out_color_matrix=bt709:out_range=tv:flags=accurate_rnd+full_chroma_inp,"
+    "setparams=color_primaries=bt709:color_trc=iec61966-2-1 "  # ffmpeg 7 takes these two from the frames.
     "-pix_fmt yuv420p -colorspace bt709 -color_range tv -color_primaries bt709 -color_trc iec61966-2-1 -crf 18"
 )
 
