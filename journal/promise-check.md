@@ -2,7 +2,8 @@
 
 Do the promises hold with default settings, while nodes of every role fail under load? A model that wrote none of the code checked 0.6.0 from outside. [The check of 0.5.0](#the-check-of-050) follows it.
 
-**No run had a wrong pixel, a wrong number, a lost block or a late frame.** Two promises were broken, both by [known issues](../docs/known-issues.md): two frames had holes with no fault, and one refusal took 388 ms.
+**No run had a wrong pixel, a wrong number, a lost block or a late frame.** Two promises were broken, both by [known issues](../docs/known-issues.md): two frames had holes with no fault, and three refusals took 0.4 to 1.4 s.
+The check was [repeated on the final code](#the-repeat-on-the-final-code).
 
 ## Method
 
@@ -106,6 +107,26 @@ The same request had just been refused as `no_time`, with a suggested limit of 1
 **Flagged, but allowed by the manual.** A gateway that was cut off from the catalog refused 17 calls with `catalog_down`, `from_memory` or `outcome_unknown`, and a revocation through it took 9.4 s.
 The contract has no 503 for the four of those that only read. Fourth copies, and those of racing uploads' losers, were still on disks at the end of five runs.
 A timestep's histogram is refused with `margins_differ` too, as its frames are.
+
+## The repeat on the final code
+
+Seven more runs were made on `8443626c`, after the last fixes. They are not in the counts above. All have close views or large uploads, but for 62006, and all have holders that dial out.
+
+| seed | faults | seconds | outages | disks | final frames | stall, ms | breaches |
+|---|---|---|---|---|---|---|---|
+| 62001 | Any two nodes, on a real disk | 100 | 16 | 5 | 825 | 26 | Two late refusals |
+| 62002 | A restore and an empty catalog, with any two nodes between | 80 | 34 | 13 | 524 | 22 | |
+| 62003 | Caches and holders, as in 61019 | 50 | 16 | 1 | 501 | 16 | |
+| 62004 | Holders, on 300 Mbit/s, half of them dialling out | 60 | 14 | 5 | 454 | 17 | |
+| 62005 | Gateways | 50 | 10 | 1 | 376 | 18 | |
+| 62006 | Many nodes at once, with their disks intact | 60 | 22 | 0 | 563 | 14 | |
+| 62007 | Any two nodes, over HTTPS, with pictures of up to 1024² | 70 | 16 | 5 | 538 | 24 | |
+
+None of 3,781 final frames was late, and none of 9,307 frames was wrong or had a hole with under three holders out. Of those, 3,339 had fewer bits, 1,754 had parts, 1,952 were of refined datasets and 795 of sealed ones.
+All 44,079 reads were exact. The disks had three copies of all 12,753 blocks that were listed straight after a load, and of all 34,589 at the end. There were 355 deletions, and 79 loaders were killed or paused.
+
+Two of 1,086 refusals were late: a 404 after 1,438 ms, and a 409 after 651 ms. As in run 61021, each came just after a catalog member was paused or killed, and each was a second try with a suggested limit of 10 s.
+The machine did not stall. The Python client reported `Late` five times, each in time, and all while the catalog was being lost and recovered.
 
 ## The check of 0.5.0
 
