@@ -126,6 +126,7 @@ None of 3,781 final frames was late, and none of 9,307 frames was wrong or had a
 All 44,079 reads were exact. The disks had three copies of all 12,753 blocks that were listed straight after a load, and of all 34,589 at the end. There were 355 deletions, and 79 loaders were killed or paused.
 
 Two of 1,086 refusals were late: a 404 after 1,438 ms, and a 409 after 651 ms. As in run 61021, each came just after a catalog member was paused or killed, and each was a second try with a suggested limit of 10 s.
+The 409 met an election. The 404 did not: two members were out but the leader stayed, and what it waited for was not traced.
 The machine did not stall. The Python client reported `Late` five times, each in time, and all while the catalog was being lost and recovered.
 
 ## The check of 0.5.0
