@@ -68,8 +68,28 @@ Its Python libraries showed two bugs in the client, and three in the tests:
 - After a refusal, a file stays open until Python collects its garbage, and three tests wrote it again.
 - NumPy 2 lets a difference of bytes wrap, which spoiled a comparison of colours.
 
-At `0d235dfb`, in a root of 13.8, `scripts/demo` works and every target builds. **`scripts/test` was not run there as a whole.** Of its parts, nine tenths of the client's tests ran, most of the unit tests, and about 230 cluster tests, on importers, deploying and the viewer's slices.
-Every failure among those is mended. Since five faults turned up in that part, the rest may well have more.
+Those came from a part of the tests, at `0d235dfb`. **At `c918c189` every test ran once,** on a fresh clone in a new root of 13.8, as the user root and on the host's kernel.
+It had Python 3.13, NumPy 2.2, yt 4.4, zarr 3.0, Chromium 156 and etcd 3.5.16. The project's scripts installed the packages and built every target. `scripts/demo` drew a frame that passed `dlvr verify`.
+The parts of `scripts/test` were started by hand, on eight cores of a busy machine, with more workers than it would use there.
+
+| part | workers | passed | expected failures | failed | skipped or not run |
+|---|---|---|---|---|---|
+| ctest | 3 | 161 | 0 | 0 | 0 |
+| pytest, untimed | 8 | 2,792 | 8 | 10 | 0 |
+| pytest, on disk | 2 | 18 | 0 | 0 | 0 |
+| pytest, timed | 4 | 154 | 5 | 0 | 0 |
+
+The ten failures had four causes. Each failed in a second run too, so none came from the busy machine.
+
+| failures | cause | mend |
+|---|---|---|
+| 2 in `test_movies.py` | A bug in the client. ffmpeg 7.1 ignores the output options for primaries and the transfer curve, so an MP4 left them for the player to guess. | A filter sets them on the frames. On Debian 12 a sample MP4 is the same as before, byte for byte. |
+| 6 in `test_presets.py` | VTK 9.3.0 draws a steep curve for a sharpness of 1. Its own manual, VTK 9.1 and dlvr make that a step. | The test gives such a VTK each step as two points. A ParaView with that VTK probably shows softer steps than dlvr does. |
+| 1 in `test_certificates.py` | OpenSSL 3.5 signs no certificate that ends before it begins. | The certificate lasts no time, and the test waits a second. |
+| 1 in `test_reductions.py` | It expected a message's old words, on any system. | `c7a65257` |
+
+With the first three mends, those tests passed on Debian 13, and ten times on Debian 12. The sanitizers and linters have not been run on 13.
+The build there warns twice: CMake that its module for Boost is removed, and g++ that `shortlist.front()` in `assign.cpp` may be unset.
 
 A package that was built on Debian 12 and unpacked, and `pip install` from a local git URL, each drew a frame outside the checkout. pip 23.0 wants that URL as `git+file://localhost/PATH`.
 
