@@ -88,8 +88,8 @@ The ten failures had four causes. Each failed in a second run too, so none came 
 | 1 in `test_certificates.py` | OpenSSL 3.5 signs no certificate that ends before it begins. | The certificate lasts no time, and the test waits a second. |
 | 1 in `test_reductions.py` | It expected a message's old words, on any system. | `c7a65257` |
 
-With the first three mends, those tests passed on Debian 13, and ten times on Debian 12. The sanitizers and linters have not been run on 13.
-The build there warns twice: CMake that its module for Boost is removed, and g++ that `shortlist.front()` in `assign.cpp` may be unset.
+The tests of the first three rows then passed ten times on Debian 12. On 13, at `8443626c`, `scripts/test` itself passed with all of ctest, and with pytest narrowed to 46 tests that included the ten.
+The sanitizers and linters have not been run there. CMake warns that its module for Boost is removed, and g++ 14 warns in `assign.cpp`, `drain.cpp` and `copying_test.cpp`. Those warnings remain.
 
 A package that was built on Debian 12 and unpacked, and `pip install` from a local git URL, each drew a frame outside the checkout. pip 23.0 wants that URL as `git+file://localhost/PATH`.
 
