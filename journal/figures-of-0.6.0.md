@@ -12,6 +12,8 @@ The two builds took turns on the same fresh seeds, alone on a virtual machine wi
 | | 0.6.0 | 41.8, **22.0**, 32.3 | 48, 48, 47.2 | 220, 395, 288 | 163, 185, 177 | none | 9, 260, 513 |
 | Busy, 40821–40823 | 0.5.0 | 18.7, 22.2, 21.1 | 28.3, 28.8, 27.9 | 427, 391, 369 | 263, 259, 248 | none | 20, 12, 35 |
 | | 0.6.0 | 24.4, 21.8, 23.4 | 32.3, 31.7, 31.8 | 390, 470, 408 | 268, 291, 264 | none | 5, 44, 75 |
+| Crowd, 40831–40833 | 0.5.0 | 13.5, 14.6, 17.7 | 20.3, 21.1, 23.1 | 630, 600, 503 | 527, 486, 391 | none | 556, 15, 19 |
+| | 0.6.0 | 17.3, 18.3, 17.9 | 23.5, 24.2, 24.1 | 565, 457, 502 | 401, 302, 324 | none | 9, 27, 145 |
 | Thin links, 30741–30743 | 0.5.0 | 17.1, 19.3, 14.4 | 36.3, 37.4, 36.1 | 512, 515, 1,311 | | 0.8 to 1.8% | 7, 5, 17 |
 | | 0.6.0 | 23.4, 21.8, 22.8 | 41.0, 39.6, 40.5 | 582, 623, 645 | 354, 345, 294 | none | 15, 23, 15 |
 
@@ -20,6 +22,8 @@ An [earlier build](other-fields.md#what-stands-in-the-way) gained 7.0, 0.7 and 1
 
 Busy's median gains 2.9 to 4.0 dB, and its share of frames under 30 dB falls from 66–78% to 23–34%. Its headline differs by +5.7, −0.4 and +2.4 dB, which is within the spread of one build.
 Its gaps are longer in all three pairs, and its first pictures later in two. Holders use about 1.1 cores more. [The roofline](feedback-in-a-crowd.md#the-goals-against-the-roofline) shows what stands in the way of its aims.
+
+Crowd ran at `d4637c40`, which adds only changes to the viewer, commands and messages. Its headline, median and gaps are better in all three pairs, but the headline's gain of 0.2 to 3.8 dB is within the spread of the old build. The first pair flatters, since the old build's host was busy.
 
 Thin links gain 2.5 to 8.4 dB, and no longer refuse frames. Their first pictures came 70 to 110 ms later in two pairs of three.
 
