@@ -8,7 +8,7 @@ from test_yt import in_pieces
 from dlvr import from_spherical, from_yt
 from dlvr.readers import yt_particles
 from dlvr.readers.yt_field import Field
-from dlvr.readers.yt_mesh import Mesh
+from dlvr.readers.yt_levels import Mesh
 
 RANDOM = np.random.default_rng(1)
 

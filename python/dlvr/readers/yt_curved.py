@@ -16,7 +16,7 @@ from .shells import TURN, Box, Cubes, CurvedGrid, Resampled
 
 if TYPE_CHECKING:
     from .yt_field import Field
-    from .yt_mesh import Mesh
+    from .yt_levels import Mesh
 
 # Neighbours' edges may differ by rounding, and a pole or a seam may lie just beyond an edge in float32.
 _LENGTH_SLACK, _ANGULAR_SLACK = 1e-12, 1e-6

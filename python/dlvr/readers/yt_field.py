@@ -17,7 +17,7 @@ from yt.utilities.exceptions import YTFieldNotFound
 
 from ..errors import BadVolume
 from .pasting import Floats, Indices
-from .yt_mesh import Mesh
+from .yt_levels import Mesh
 
 _MOST_KEPT_BYTES = 1 << 30
 

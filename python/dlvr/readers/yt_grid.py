@@ -16,7 +16,7 @@ from ..volume import Volume
 from .pasting import Canvas, Floats
 from .yt_comoving import cure_of_expansion, require_one_frame
 from .yt_curved import curved_voxels, require_intensive
-from .yt_mesh import Mesh
+from .yt_levels import Mesh
 from .yt_opening import one_dataset
 from .yt_particles import deposited, list_of_particles
 

@@ -26,7 +26,8 @@ from .shells import Cubes
 from .yt_comoving import cure_of_expansion
 from .yt_curved import cubes_around, curved_leaves, require_intensive
 from .yt_grid import field_of, label
-from .yt_mesh import Mesh, Units
+from .yt_levels import Mesh
+from .yt_mesh import Units
 from .yt_opening import one_dataset
 
 if TYPE_CHECKING:

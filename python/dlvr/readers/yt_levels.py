@@ -1,0 +1,160 @@
+"""Where a yt dataset's cells lie: its levels, and its grids or its octree's leaves. It reads no field."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from ..errors import BadVolume
+from .pasting import Floats, Indices, cells_meeting
+from .yt_mesh import Domain, no_equal_cells
+
+_ROUNDING = 1e-6  # Of a cell. A corner this near to a face lies on it.
+_MOST_MISALIGNMENT = 0.25  # Of a cell. Some codes store the edges of their grids in float32.
+
+
+class Mesh(Domain):
+    """A level's cells are counted from the domain's low corner."""
+
+    def __init__(self, dataset: Any, *stated: Any, **options: Any) -> None:
+        super().__init__(dataset, *stated, **options)
+        # An octree has no grids, and openPMD has some that hold only particles. The arrays have a row for each.
+        grids = (grid for grid in getattr(dataset.index, "grids", []) if all(grid.ActiveDimensions))
+        self.grids = sorted(grids, key=lambda grid: grid.Level)
+        self.levels = np.array([grid.Level for grid in self.grids], np.int64)
+        self.root_sizes = np.array(dataset.domain_dimensions, np.int64)
+        self.firsts = self.stops = np.zeros((0, 3), np.int64)
+        self.is_stretched = any(hasattr(grid, "cell_widths") for grid in self.grids[:1])
+        # yt 4.1 takes a spherical plotfile's cells to reach from pole to pole.
+        spans_poles = hasattr(dataset.index, "level_dds") and dataset.index.level_dds[0, 1] == np.pi
+        is_misread = self.geometry == "spherical" and self.is_resolved[1] and spans_poles
+        self.misplaces_cells = is_misread or hasattr(dataset, "misplaces_cells")  # In the fields that it derives.
+        if self.grids and self.geometry == "cartesian" and not self.is_stretched:
+            self._place_grids()
+
+    def sizes_at(self, level: int) -> Indices:
+        """How many of a level's cells span the domain, along each axis. Levels may refine by different ratios."""
+        dataset = self.dataset
+        known = min(level, getattr(dataset.index, "max_level", level))  # A plotfile has ratios only for its own levels.
+        ratio = dataset.relative_refinement(0, known) * np.power(dataset.refine_by, level - known)
+        return np.asarray(self.root_sizes * np.where(self.is_resolved, ratio, 1), np.int64)
+
+    def tier_of(self, sizes: Indices) -> int | None:
+        """How often the coarsest level's cells must be halved to give this level's, if that gives them."""
+        ratios = (sizes // self.root_sizes).tolist()
+        tier = int(max(ratios)).bit_length() - 1
+        return tier if ratios == [1 << tier if side > 1 else 1 for side in self.root_sizes] else None
+
+    def edges_of(self, grid: Any, axis: int) -> Floats:
+        """Those of a grid's cells."""
+        low, high, count = float(grid.LeftEdge.d[axis]), float(grid.RightEdge.d[axis]), int(grid.ActiveDimensions[axis])
+        if self.is_stretched:
+            return np.concatenate([[low], low + np.cumsum(np.asarray(grid.cell_widths[axis], float))[:-1], [high]])
+        if self.misplaces_cells and self.is_resolved[axis]:
+            shares = (grid.start_index[axis] + np.array([0, count])) / self.sizes_at(grid.Level)[axis]
+            low, high = self.left[axis] + shares * (self.right - self.left)[axis]
+        return np.linspace(low, high, count + 1)
+
+    def gap_at(self, sizes: Indices, voxel: Indices) -> BadVolume:
+        return BadVolume(
+            f"yt's cells do not fill the voxel at {self.corner(sizes, voxel)} in code_length. If the mesh is meant to "
+            "have gaps, give allow_gaps=True (--allow-gaps), and they will have no data."
+        )
+
+    def _place_grids(self) -> None:
+        rows = [grid.id - grid._id_offset for grid in self.grids]
+        index = self.dataset.index
+        counts = np.asarray(index.grid_dimensions, np.int64)[rows]
+        lows, highs = (
+            (it.d[rows] - self.left) / (self.right - self.left) for it in (index.grid_left_edge, index.grid_right_edge)
+        )
+        lows[:, ~self.is_resolved], highs[:, ~self.is_resolved] = 0, 1
+
+        # The grids know best: yt 4.1 miscounts the cells of a FLASH run that several ranks wrote as one block.
+        share = counts[0] / (highs[0] - lows[0]) / self.sizes_at(self.levels[0])
+        self.root_sizes = np.where(abs(share - 1) < 0.01, self.root_sizes, np.rint(share * self.root_sizes)).astype(
+            np.int64
+        )
+        sizes = np.array([self.sizes_at(level) for level in range(self.levels[-1] + 1)])[self.levels]
+        self.firsts = np.rint(lows * sizes).astype(np.int64)
+        self.stops = self.firsts + counts
+        if max(abs(lows * sizes - self.firsts).max(), abs(highs * sizes - self.stops).max()) > _MOST_MISALIGNMENT:
+            raise no_equal_cells("its grids do not lie on the cells of their levels")
+
+    def grids_meeting(self, sizes: Indices, first: Indices, stop: Indices) -> Indices:
+        """Their numbers, the coarsest first. The box is of cells of which `sizes` span the domain."""
+        found = []
+        for level in np.unique(self.levels):
+            own, rows = self.sizes_at(level), slice(*np.searchsorted(self.levels, [level, level + 1]))
+            low, high = cells_meeting(sizes, first, stop, own)
+            found.append(rows.start + np.flatnonzero(np.all((self.firsts[rows] < high) & (self.stops[rows] > low), 1)))
+        return np.concatenate(found)
+
+    def cell_counts(self, low: Floats, high: Floats) -> dict[int, int]:
+        """By level, for those that meet this box. A grid counts whole, with the cells that finer ones cover."""
+        counts: dict[int, int] = {}
+        if self.grids:
+            sizes = self.sizes_at(self.levels[-1])
+            for number in self.grids_meeting(sizes, *self.cells_meeting(sizes, low, high)):
+                level = int(self.levels[number])
+                counts[level] = counts.get(level, 0) + int(np.prod(self.stops[number] - self.firsts[number]))
+            return counts
+        for chunk in self.region(low, high).chunks([], "io"):
+            for level, count in zip(*np.unique(chunk.ires, return_counts=True), strict=True):
+                counts[int(level)] = counts.get(int(level), 0) + int(count)
+        return counts
+
+    def octree_chunks(
+        self, low: Floats, high: Floats, parameters: dict[str, Any] | None = None
+    ) -> Iterator[tuple[Any, Iterator[tuple[Indices, Indices, npt.NDArray[np.bool_]]]]]:
+        """yt's chunks of the leaves that meet a box, each with a batch for each of its levels.
+
+        A batch has that level's sizes, its leaves' indices with a row for each axis, and which of the chunk's they are.
+        """
+
+        def batches(chunk: Any) -> Iterator[tuple[Indices, Indices, npt.NDArray[np.bool_]]]:
+            levels, places = chunk.ires, ((chunk.fcoords.d - self.left) / (self.right - self.left)).T
+            for level in np.unique(levels):
+                sizes, is_chosen = self.sizes_at(level), levels == level
+                cells = (places.compress(is_chosen, axis=1) * sizes[:, None]).astype(np.int64)
+                yield sizes, np.minimum(cells, sizes[:, None] - 1), is_chosen
+
+        chunks = self.region(low, high, parameters).chunks([], "io")
+        return ((chunk, batches(chunk)) for chunk in chunks if chunk.ires.size)
+
+    def region(self, low: Floats, high: Floats, parameters: dict[str, Any] | None = None) -> Any:
+        """yt's selection of the cells that meet a box, wherever their centres lie."""
+        centre = (parameters or {}).get("center", self.dataset.domain_center)
+        region = self.dataset.region(
+            centre, np.maximum(low, self.left), np.minimum(high, self.right), field_parameters=parameters
+        )
+        region.loose_selection = True
+        return region
+
+    def cells_meeting(self, sizes: Indices, low: Floats, high: Floats) -> tuple[Indices, Indices]:
+        """The first of those that meet a box, and the one after the last."""
+        start, end = ((corner - self.left) / (self.right - self.left) * sizes for corner in (low, high))
+        first, stop = np.floor(start + _ROUNDING), np.ceil(end - _ROUNDING)
+        domain = f"from {self.left} to {self.right} in code_length"
+        if np.any(((first < 0) | (stop > sizes)) & self.is_periodic):
+            raise BadVolume(
+                f"the box crosses a periodic face, and is not wrapped. Keep it within the domain, {domain}."
+            )
+        first, stop = np.maximum(first, 0), np.minimum(stop, sizes)
+        if not np.all(first < stop):
+            raise BadVolume(f"the box from {low} to {high} has none of the domain, {domain}")
+        return first.astype(np.int64), stop.astype(np.int64)
+
+    def corner(self, sizes: Indices, cell: Indices) -> Floats:
+        return np.where(cell == sizes, self.right, self.left + (self.right - self.left) * (cell / sizes))
+
+    def place_of(self, sizes: Indices, first: Indices, units: str) -> dict[str, Any]:
+        """That of a volume which begins at this cell of a level."""
+        origin, spacing = self.corner(sizes, first), (self.right - self.left) / sizes
+        is_made_up = ~self.is_resolved & (self.left == 0) & (self.right == 1)  # By yt, for a run without that axis.
+        spacing[is_made_up] = spacing[self.is_resolved].min()
+        origin, spacing = (self.in_length_units(lengths, units) for lengths in (origin, spacing))
+        return {"origin": origin.tolist(), "spacing": spacing.tolist(), "length_units": units}
