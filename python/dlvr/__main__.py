@@ -26,7 +26,7 @@ _EXAMPLES = """examples:
   python3 -m dlvr ingest --dir cluster --dataset cube cube.fits
   python3 -m dlvr ingest --dir cluster --dataset run7 --array rho out.*.vtk
   python3 -m dlvr ingest --dir cluster --dataset run7 --array rho --append --time 0.25 out.0042.vtk
-  python3 -m dlvr ingest --dir cluster --dataset sn --array density --array temperature --follow plt*
+  python3 -m dlvr ingest --dir cluster --dataset sn --array density --array temperature --follow 'plt*'
   python3 -m dlvr ingest --url https://gateway:7443 --token-file token --dataset big --array gas/rho big.zarr
 A negative --spacing turns an axis round.
 An upload that was interrupted carries on when the same command is run again."""
@@ -183,7 +183,7 @@ def _add_ingest(commands: Any) -> None:
     add("--max-tier", type=int, help="refined: halve the voxels at most so often, and average finer cells")
     add("--follow", action="store_true", help="meshes: append further outputs as the simulation finishes them")
     add("--stop-after", type=nonzero, metavar="SECONDS", help="stop following once nothing has come for so long")
-    add("--part", type=share, metavar="I/N", help="meshes: load only share I (from 0) of N, on one of N machines")
+    add("--part", type=share, metavar="I/N", help="meshes: load every Nth timestep from I on, on one of N machines")
     add("--threads", type=int, help="meshes: use only so many cores")
     add("--extensive", action=argparse.BooleanOptionalAction, help="meshes: the field grows with a cell's volume")
     add("--allow-gaps", action="store_true", help="meshes: the cells are not meant to fill the domain")

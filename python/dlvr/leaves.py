@@ -64,11 +64,11 @@ def tiers_of(volume: Volume, block: int) -> Tiers:
 
 
 class LeafSnapshot:
-    """What an upload needs of a refined timestep, as Snapshot has it of a uniform one. `blocks` are the writer's."""
+    """What an upload needs of a refined timestep, as Snapshot has it of a uniform one."""
 
-    def __init__(self, volume: Volume, tiers: Tiers, blocks: range | None = None) -> None:
+    def __init__(self, volume: Volume, tiers: Tiers) -> None:
         self.volume, self._tiers, self.tree, self.block = volume, tiers, tiers.tree, tiers.tree.block
-        self.blocks = range(len(self.tree)) if blocks is None else blocks
+        self.blocks = range(len(self.tree))
         voxels = math.prod(side + 2 * MARGIN * (side > 1) for side in block_shape(self.tree))
         self._most_leaves = min(2 ** int(math.log2(max(_USUAL_VOXELS_A_CALL // voxels, 1))), _MOST_LEAVES_A_CALL)
         self.most_call_bytes = 4 * voxels * self._most_leaves

@@ -7,10 +7,9 @@ import gc
 import itertools
 import logging
 import math
-import os
 import re
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, fields
 from functools import partial
@@ -19,7 +18,7 @@ from typing import Any
 import numpy as np
 from tqdm.auto import tqdm
 
-from .errors import BadVolume
+from .errors import BadVolume, Refused
 from .following import follow_outputs
 from .frame import Json
 from .gateways import Gateways
@@ -27,17 +26,16 @@ from .leaves import LeafSnapshot
 from .processes import in_processes, usable_cores
 from .readers.outputs import listed
 from .readers.yt_run import Header, Output, Reading
+from .room import outputs_at_once
 from .series import as_stated, as_volumes, describe, describe_appended, require_chosen_grid_fits
-from .tiers import Tiers, block_shape, shared_zeros
+from .tiers import Tiers, shared_zeros
 from .tree import Tree
-from .upload import Progress, Upload, find_dataset, make_room, understood
+from .upload import Progress, Upload, find_dataset, make_room, require_fit, understood
 from .volume import Volume
 
 _DESCRIPTION_KEYS = "block", "beside", "field", "time_units", "times"
 _LEAST_SENDERS = 4  # A timestep's calls mostly wait for the holders' disks.
 _CALLS_A_CORE, _MOST_CALLS = 2, 24  # For one output.
-_SHARE_OF_MEMORY = 0.5
-_PROCESS_BYTES = 600 << 20  # For yt, its index and the calls.
 _OBJECTS_BETWEEN_COLLECTIONS = 1_000_000
 _BAR = "{desc}: {percentage:3.0f}%|{bar}| {n:.1f} of {total} outputs [{elapsed}<{remaining}]"
 
@@ -114,14 +112,13 @@ def ingest(
         raise BadVolume("a part is I of N, with I from 0 to N - 1, and there is at least one thread")
     if follow and (part[1] > 1 or "times" in options):
         raise BadVolume("--follow takes neither --part nor --times")
-    run = _Run(
-        gateways, _names(name, reading.arrays), reading, options, part, threads or usable_cores(), progress, compare_all
-    )
+    names, cores = _names(name, reading.arrays), threads or usable_cores()
+    run = _Run(gateways, names, reading, options, part, cores, progress, compare_all, append)
     with _rare_collections(), _quiet_yt():
         if follow:
-            follow_outputs(outputs, partial(run.load, may_append=append), math.inf if follow is True else follow)
+            follow_outputs(outputs, run.load, partial(run.load, is_again=True), math.inf if follow is True else follow)
         else:
-            run.load(listed(outputs), may_append=append)
+            run.load(listed(outputs))
     return [dataset for dataset in run.find_datasets() if dataset]
 
 
@@ -129,11 +126,7 @@ def ingest(
 class _Step:
     output: Any
     header: Header
-    share: tuple[int, int, int]  # This writer has its leaves from a/n up to b/n.
     volumes: list[Volume]
-
-    def leaves_of(self, tree: Tree) -> range:
-        return range(*(len(tree) * end // self.share[2] for end in self.share[:2]))
 
 
 @dataclass
@@ -146,22 +139,31 @@ class _Run:
     cores: int
     progress: bool | Progress
     compare_all: bool
+    may_append: bool
     has_begun: bool = False
 
     def find_datasets(self) -> list[Json | None]:
         return [find_dataset(self.gateways, name, may_be_new=True) for name in self.names]
 
-    def load(self, outputs: Sequence[Any], may_append: bool) -> None:
+    def load(self, outputs: Sequence[Any], *, is_again: bool = False) -> None:
+        """`is_again` says that they have been saved, and written again since."""
+        try:
+            self._load(outputs, is_again)
+        except Refused as refusal:
+            if is_again and refusal.status == 409:
+                raise _replaced(outputs[0]) from refusal
+            raise
+        finally:
+            gc.collect()  # yt's datasets are cycles, and keep their files open and locked.
+
+    def _load(self, outputs: Sequence[Any], is_again: bool) -> None:
         """The last output is read first. It chooses the block, and shows most mistakes before a dataset is made."""
         if not outputs:
             raise BadVolume("there is no output to load")
         known = self.find_datasets()
         headers = in_processes(partial(Header.of, reading=self.reading), outputs, self.cores)
-        order = np.argsort([header.time for header in headers], kind="stable")
-        headers, outputs = [headers[n] for n in order], [outputs[n] for n in order]
-        for earlier, later in itertools.pairwise(headers):
-            if earlier.time == later.time and "times" not in self.stated:
-                raise BadVolume(f"{earlier.name} and {later.name} both state the time {later.time:g}. Leave one out.")
+        if "times" not in self.stated:
+            headers, outputs = _in_order_of_time(headers, outputs)
         last = Output(outputs[-1], headers[-1], self.reading)
         last.share_grid_with(headers, known[0])
         host = known[0] or (
@@ -169,65 +171,107 @@ class _Run:
         )
         tree = last.tree(host["block"] if host else self.stated.get("block"))
         steps = self._steps(outputs, headers, last, tree.block)
-        repeated = self._count_repeated(steps, known, may_append or self.has_begun)
+        counts = [self._count_repeated(steps, field, dataset) for field, dataset in enumerate(known)]
+        if is_again and min(counts) < len(steps):
+            raise _replaced(outputs[0])
+        self._require_fields_in_step(steps, known, counts)
 
         with _Bar(
             self.names[0] + f" and {len(self.names) - 1} more" * (len(self.names) > 1), len(steps), self.progress
         ) as bar:
             bar.say(f"{headers[-1].name}: {len(tree):,} leaves, down to tier {tree.finest_tier}")
-            saver = _Saver(self, last, tree, steps, bar)
-            # A dataset never shrinks, so the timesteps that it has are compared before any is added.
-            for numbers in range(repeated), range(repeated, len(steps)):
-                if numbers:
-                    saver.save(numbers, self._make_room([steps[number] for number in numbers], bar))
+            saver, repeated = _Saver(self, last, tree, steps, bar), max(counts)
+            # A dataset never shrinks, so timesteps that are saved are compared before any field gets more.
+            if repeated > min(counts):
+                ahead = [field for field, count in enumerate(counts) if count == repeated]
+                saver.save(range(repeated - 1, repeated), self._make_room([steps[repeated - 1]], ahead))
+            for numbers in filter(None, [range(repeated), range(repeated, len(steps))]):
+                datasets = self._make_room([steps[number] for number in numbers], range(len(self.names)))
+                for field, it in () if self.has_begun else datasets.items():
+                    timesteps = range(it["first_timestep"], it["first_timestep"] + len(numbers))
+                    bar.say(understood(it, steps[numbers[0]].volumes[field], timesteps))
+                self.has_begun = True
+                saver.save(numbers, datasets)
 
     def _steps(self, outputs: Sequence[Any], headers: Sequence[Header], last: Output, block: int) -> list[_Step]:
         by_field = zip(*(last.volumes(block, header) for header in headers), strict=True)
         series = [as_volumes(volumes, self.stated) for volumes in by_field]
         if len(self.stated.get("times", headers)) != len(headers):
             raise BadVolume(f"give a time for each of the {len(headers)} outputs")
-        (index, parts), steps = self.part, []
+        steps = []
         for number, (output, header, *volumes) in enumerate(zip(outputs, headers, *series, strict=True)):
-            low, high = (min(max(end * len(outputs) - number * parts, 0), parts) for end in (index, index + 1))
             if "times" in self.stated:
                 volumes = [
                     volume.dated(self.stated["times"][number], self.stated.get("time_units", "")) for volume in volumes
                 ]
-            steps.append(_Step(output, header, (low, high, parts), volumes))
+            steps.append(_Step(output, header, volumes))
         return steps
 
     def _stated_for(self, field: int) -> Json:
         beside = {"beside": self.names[0]} if field else {}
         return beside | {key: value for key, value in self.stated.items() if key != "times"}
 
-    def _count_repeated(self, steps: Sequence[_Step], known: Sequence[Json | None], may_append: bool) -> int:
-        count = 0
-        for field, dataset in enumerate(known):
-            if not dataset:
-                continue
-            volumes = [step.volumes[field] for step in steps]
-            require_chosen_grid_fits(volumes[0], describe_appended(volumes, None, self._stated_for(field)), dataset)
-            # Like the gateway, it allows a time to be one bit off.
-            times = {math.nextafter(time, way) for time in dataset["times"] for way in (-math.inf, time, math.inf)}
-            own = len(list(itertools.takewhile(times.__contains__, (volume.time for volume in volumes))))
-            if not (own or may_append):
-                raise BadVolume(
-                    f"{dataset['name']} exists, and has no timestep at the time of {volumes[0].name}. To add to it, "
-                    "give --append (append=True). Otherwise choose another name."
-                )
-            count = max(count, own)
+    def _count_repeated(self, steps: Sequence[_Step], field: int, dataset: Json | None) -> int:
+        """How many of them, from the first on, have timesteps already. Raises if the dataset cannot take them."""
+        if not dataset:
+            return 0
+        volumes = [step.volumes[field] for step in steps]
+        request = describe_appended(volumes, None, self._stated_for(field))
+        require_chosen_grid_fits(volumes[0], request, dataset)
+        # Like the gateway, it allows a time to be one bit off.
+        times = {math.nextafter(time, way) for time in dataset["times"] for way in (-math.inf, time, math.inf)}
+        count = len(list(itertools.takewhile(times.__contains__, (volume.time for volume in volumes))))
+        if not (count or self.may_append or self.has_begun):
+            raise BadVolume(
+                f"{dataset['name']} exists, and has no timestep at the time of {volumes[0].name}. To add to it, "
+                "give --append (append=True). Otherwise choose another name."
+            )
+        require_fit(
+            self.gateways, dataset, request | {"times": request["times"][:count] or dataset["times"][-1:] or [0]}
+        )
         return count
 
-    def _make_room(self, steps: Sequence[_Step], bar: _Bar) -> list[Json]:
-        datasets = []
-        for field, (name, known) in enumerate(zip(self.names, self.find_datasets(), strict=True)):
-            volumes, stated = [step.volumes[field] for step in steps], self._stated_for(field)
-            new = None if known else as_stated(describe(name, volumes, 0, stated), stated)
-            datasets.append(dataset := make_room(self.gateways, describe_appended(volumes, None, stated), new, name))
-            if not self.has_begun:
-                bar.say(understood(dataset, volumes[0], range(first := dataset["first_timestep"], first + len(steps))))
-        self.has_begun = True
+    def _require_fields_in_step(
+        self, steps: Sequence[_Step], known: Sequence[Json | None], counts: Sequence[int]
+    ) -> None:
+        """The gateway would refuse the field that lags only when the others had grown."""
+        earlier = [_count_before(it, steps[0].volumes[0].time, count) for it, count in zip(known, counts, strict=True)]
+        if min(earlier) < max(earlier):
+            ahead, behind = (self.names[earlier.index(end)] for end in (max(earlier), min(earlier)))
+            raise BadVolume(
+                f"{ahead} has {max(earlier)} timesteps before {steps[0].header.name}, but {behind} has {min(earlier)}. "
+                "Name the earlier outputs too, so that all the arrays have the same times."
+            )
+
+    def _make_room(self, steps: Sequence[_Step], fields: Sequence[int]) -> dict[int, Json]:
+        datasets, known = {}, self.find_datasets()
+        # The longest is the first to refuse a time.
+        for field in sorted(fields, key=lambda field: -(known[field] or {}).get("timesteps", 0)):
+            name, volumes, stated = self.names[field], [step.volumes[field] for step in steps], self._stated_for(field)
+            new = None if known[field] else as_stated(describe(name, volumes, 0, stated), stated)
+            datasets[field] = make_room(self.gateways, describe_appended(volumes, None, stated), new, name)
         return datasets
+
+
+def _in_order_of_time(headers: Sequence[Header], outputs: Sequence[Any]) -> tuple[list[Header], list[Any]]:
+    order = np.argsort([header.time for header in headers], kind="stable")
+    for earlier, later in itertools.pairwise(headers[n] for n in order):
+        if earlier.time == later.time:
+            raise BadVolume(f"{earlier.name} and {later.name} both state the time {later.time:g}. Leave one out.")
+    return [headers[n] for n in order], [outputs[n] for n in order]
+
+
+def _count_before(dataset: Json | None, time: Any, repeated: int) -> int:
+    """The timesteps that a dataset has before that of this time."""
+    times = dataset["times"] if dataset else []
+    return int(np.argmin(np.abs(np.subtract(times, time)))) if repeated else len(times)
+
+
+def _replaced(output: str) -> BadVolume:
+    return BadVolume(
+        f"{output} has been written again, and differs from the timestep that was saved from it. A dataset holds one "
+        "history, so nothing more was added. Load the restarted run under another name."
+    )
 
 
 class _Saver:
@@ -235,51 +279,45 @@ class _Saver:
 
     def __init__(self, run: _Run, last: Output, tree: Tree, steps: Sequence[_Step], bar: _Bar) -> None:
         self._run, self._last, self._steps, self._bar = run, last, steps, bar
-        leaves = steps[-1].leaves_of(tree)
-        self._last_fields = last.read(tree, leaves, run.cores) if leaves else None
-        each = _PROCESS_BYTES + len(tree.node_tiers) * math.prod(block_shape(tree)) * (4 * len(run.names) + 3)
-        memory = _SHARE_OF_MEMORY * os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
-        self._most_at_once = max(min(run.cores, int(memory / each)), 1)
+        self._most_at_once = min(run.cores, outputs_at_once(tree, len(run.names)))
+        self._last_fields = last.read(tree, run.cores)
 
-    def save(self, numbers: range, datasets: Sequence[Json]) -> None:
-        run = self._run
+    def save(self, numbers: range, datasets: Mapping[int, Json]) -> None:
+        """`datasets` are by field, and each has room for these outputs from its `first_timestep` on."""
+        run, first = self._run, next(iter(datasets.values()))
 
-        def is_ready(number: int, datasets: Sequence[Json]) -> bool:
-            return all(it["first_timestep"] + number - numbers[0] in it["ready"] for it in datasets)
+        def timestep(number: int, dataset: Json) -> int:
+            return int(dataset["first_timestep"]) + number - numbers[0]
 
-        own = [number for number in numbers if self._steps[number].share[0] < self._steps[number].share[1]]
-        own = [number for number in own if run.compare_all or number == own[-1] or not is_ready(number, datasets)]
+        ready = [n for n in numbers if all(timestep(n, it) in it["ready"] for it in datasets.values())]
+        own = [number for number in numbers if timestep(number, first) % run.part[1] == run.part[0]]
+        own = [number for number in own if run.compare_all or number == own[-1] or number not in ready]
+        # If another part has read another version of the run, its latest output shows that.
+        witness = [number for number in ready[-1:] if number not in own]
         self._bar.done[np.setdiff1d(numbers, own)] = 1
-        at_once = min(self._most_at_once, max(len(own), 1))
-        cores = -(-run.cores // at_once)
 
-        def save_one(number: int) -> None:
-            timesteps = [dataset["first_timestep"] + number - numbers[0] for dataset in datasets]
-            self._send(number, *self._read(number, datasets[0]["block"], cores), datasets, timesteps, cores)
+        def save_one(number: int, cores: int) -> None:
+            fields = self._read(number, first["block"], cores)
+            sent = [(self._steps[number].volumes[n], fields[n], it, timestep(number, it)) for n, it in datasets.items()]
+            self._send(number, sent, cores)
             gc.collect()  # yt's datasets are cycles.
 
-        in_processes(save_one, own, at_once, self._bar.show)
+        for some in filter(None, [witness, own]):
+            at_once = min(self._most_at_once, len(some))
+            in_processes(partial(save_one, cores=-(-run.cores // at_once)), some, at_once, self._bar.show)
 
-    def _read(self, number: int, block: int, cores: int) -> tuple[Sequence[Tiers], range]:
+    def _read(self, number: int, block: int, cores: int) -> Sequence[Tiers]:
         step = self._steps[number]
-        if step is self._steps[-1] and self._last_fields and self._last_fields[0].tree.block == block:
-            return self._last_fields, step.leaves_of(self._last_fields[0].tree)
+        if step is self._steps[-1] and self._last_fields[0].tree.block == block:
+            return self._last_fields
         output = Output(step.output, step.header, self._run.reading, self._last.cubes)
         for ours, theirs in zip(output.volumes(block), self._last.volumes(block), strict=True):
             if (ours.field, ours.units, ours.shape) != (theirs.field, theirs.units, theirs.shape):
                 raise BadVolume(f"{ours.name} and {theirs.name} differ in the field, units or shape of {ours.field}")
-        tree = output.tree(block)
-        return (output.read(tree, leaves, cores) if (leaves := step.leaves_of(tree)) else []), leaves
+        outputs_at_once(tree := output.tree(block), len(self._run.names))
+        return output.read(tree, cores)
 
-    def _send(
-        self,
-        number: int,
-        fields: Sequence[Tiers],
-        leaves: range,
-        datasets: Sequence[Json],
-        timesteps: Sequence[int],
-        cores: int,
-    ) -> None:
+    def _send(self, number: int, fields: Sequence[tuple[Volume, Tiers, Json, int]], cores: int) -> None:
         saved, calls = [0] * len(fields), min(max(_CALLS_A_CORE * cores, _LEAST_SENDERS), _MOST_CALLS)
 
         def send(field: int) -> None:
@@ -287,9 +325,9 @@ class _Saver:
                 saved[field] = blocks
                 self._bar.done[number] = (1 + sum(saved) / (total * len(fields))) / 2 * 0.99
 
-            snapshot = LeafSnapshot(self._steps[number].volumes[field], fields[field], leaves)
-            upload = Upload(self._run.gateways, datasets[field], count, -(-calls // len(fields)))
-            upload.run({timesteps[field]: snapshot}, self._run.compare_all)
+            volume, tiers, dataset, timestep = fields[field]
+            upload = Upload(self._run.gateways, dataset, count, -(-calls // len(fields)))
+            upload.run({timestep: LeafSnapshot(volume, tiers)}, self._run.compare_all)
 
         with ThreadPoolExecutor(max(cores, _LEAST_SENDERS)) as pool:
             list(pool.map(send, range(len(fields))))

@@ -65,7 +65,7 @@ class Snapshot:
 
     def require_kept_parts_unchanged(self) -> None:
         """A small part of a join is read whole for its first block, which may be long before its last is sent."""
-        if has_changed_piece(self.volume.source.array):
+        if has_changed_piece(self.volume.source.array) or self.volume.source.has_changed():
             raise self._changed()
 
     def _changed(self) -> BadVolume:

@@ -17,7 +17,7 @@ import numpy.typing as npt
 from .pieces import MARGIN
 from .tree import OCTANTS, Indices, Tree, row_keys
 
-_MOST_BYTES_IN_MEMORY = 256 << 20  # Of one array. A larger one is in a file, which the system can write out.
+MOST_BYTES_IN_MEMORY = 256 << 20  # Of one array. A larger one is in a file, which the system can write out.
 _VOXELS_AT_ONCE = 1 << 17  # So that they stay in a core's cache.
 _AROUND = np.array(list(itertools.product((-1, 0, 1), repeat=3)))[:, ::-1]
 
@@ -25,7 +25,7 @@ _AROUND = np.array(list(itertools.product((-1, 0, 1), repeat=3)))[:, ::-1]
 def shared_zeros(shape: tuple[int, ...], dtype: Any) -> npt.NDArray[Any]:
     """An array that forked processes can fill."""
     size = max(math.prod(shape) * np.dtype(dtype).itemsize, 1)
-    if size <= _MOST_BYTES_IN_MEMORY:
+    if size <= MOST_BYTES_IN_MEMORY:
         return np.ndarray(shape, dtype, mmap.mmap(-1, size))
     with tempfile.TemporaryFile() as file:
         if hasattr(os, "posix_fallocate"):  # Or a full disk would kill the process without a word.

@@ -101,6 +101,13 @@ def make_room(gateways: Gateways, request: Json, new_dataset: Json | None, name:
     return call_patiently(gateways, "POST", f"{dataset_path(name)}/timesteps?dataset_id={meant}", request)
 
 
+def require_fit(gateways: Gateways, dataset: Json, repeated: Json) -> int:
+    """Makes an append of timesteps that the dataset has, which changes nothing. Gives the first of them."""
+    conversion = {key: value for key, value in repeated["conversion"].items() if key != "fills"}  # Those go on record.
+    path = f"{dataset_path(dataset['name'])}/timesteps?dataset_id={dataset['id']}"
+    return int(call_patiently(gateways, "POST", path, repeated | {"conversion": conversion})["first_timestep"])
+
+
 def compare_repeated(
     gateways: Gateways,
     dataset: Json,
@@ -123,10 +130,7 @@ def compare_repeated(
         repeated = request | {"count": count}
     if not 0 < count < len(snapshots):
         return {}
-    # This asks whether the rest of the request fits. Fill values would go on record.
-    repeated["conversion"] = {key: value for key, value in request["conversion"].items() if key != "fills"}
-    path = f"{dataset_path(dataset['name'])}/timesteps?dataset_id={dataset['id']}"
-    first = call_patiently(gateways, "POST", path, repeated)["first_timestep"]
+    first = require_fit(gateways, dataset, repeated)
     upload = Upload(gateways, dataset, progress is True)
     return upload.compare(dict(enumerate(snapshots[:count], first)), compare_all)
 
@@ -138,10 +142,6 @@ def _in_turns(unsaved: Set[int], is_untouched: bool) -> list[Set[int]]:
     rising = sorted(unsaved)
     first, last = {rising[len(rising) // 2]} if is_untouched else set(), set(rising[-1:])
     return [first - last, unsaved - first - last, last]
-
-
-def _is_share(snapshot: AnySnapshot) -> bool:
-    return isinstance(snapshot, LeafSnapshot) and len(snapshot.blocks) < len(snapshot.tree)
 
 
 def understood(dataset: Json, volume: Volume, timesteps: Sequence[int]) -> str:
@@ -243,8 +243,7 @@ class Upload:
                 snapshot.require_kept_parts_unchanged()
                 self._send(number, snapshot, last, count)
         dataset = call_patiently(self._gateways, "GET", self._path + self._query)
-        whole = {number for number, snapshot in snapshots.items() if not _is_share(snapshot)}
-        if unready := sorted(whole.difference(dataset["ready"])):
+        if unready := sorted(snapshots.keys() - dataset["ready"]):
             raise DlvrError(f"every block was sent, but timestep {unready[0]} is not ready. The same call carries on.")
         return dataset
 
@@ -259,7 +258,7 @@ class Upload:
                     refusal.args = (f"{refusal}. Was it loaded from another run, or with another --max-tier?",)
                 raise
         known = call_patiently(self._gateways, "GET", f"{path}{self._query}&check_copies")
-        compared = saved = {block for block in known["saved"] if block in snapshot.blocks}
+        compared = saved = set(known["saved"])
         if not compare_all:
             begun = [group for group in snapshot.groups() if not saved.isdisjoint(group)]
             sample = begun[:: math.ceil(len(begun) / _SAMPLED_PIECES) or 1]

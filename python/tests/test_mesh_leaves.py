@@ -26,7 +26,7 @@ class Loaded:
         reading = Reading(list(arrays), units or [None] * len(arrays), **options)
         self.output = Output(run, Header.of(run, reading), reading)
         self.tree = self.output.tree(block)
-        self.fields = self.output.read(self.tree, range(len(self.tree)), processes)
+        self.fields = self.output.read(self.tree, processes)
         self.volume = self.output.volumes(self.tree.block)[0]
 
     def voxels(self, field=0):
@@ -99,17 +99,6 @@ def test_the_mass_is_kept_at_any_depth(tmp_path, kind, max_tier):
     assert loaded.integral() / depth == pytest.approx(mass.to_value("g"), rel=1e-6)
     assert loaded.voxels(1)[2].sum() == pytest.approx(mass.to_value(loaded.output.volumes(16)[1].units), rel=1e-6)
     assert loaded.tree.finest_tier == max_tier or max_tier is None
-
-
-def test_a_part_has_the_same_margins_as_the_whole(tmp_path, monkeypatch):
-    monkeypatch.setattr("dlvr.readers.yt_leaves._CELLS_AT_ONCE", 2000)
-    blocks = Blocks((96, 16, 16), [2, 4], lambda level, low, high: level == 0 or around(POINT)(level, low, high))
-    whole = Loaded(str(plotfile(tmp_path / "plt", blocks, {"density": peak})), block=16, processes=2)
-    for leaves in np.array_split(range(len(whole.tree)), 5):
-        leaves = range(leaves[0], leaves[-1] + 1)
-        (part,) = whole.output.read(whole.tree, leaves, 1)
-        np.testing.assert_array_equal(part.uploads(leaves), whole.fields[0].uploads(leaves))
-    assert not part.values[0].any()  # What it does not need, it does not read.
 
 
 def test_a_field_that_needs_neighbours(tmp_path):
@@ -326,5 +315,5 @@ def test_an_output_stands_for_those_that_count_on_from_it(tmp_path, monkeypatch)
     for name in *later, "b.out2.00009.h5", "b.out3.00011.h5", "b.out2.00010.h5.xdmf", "DD07/DD07", "DD08/DD08":
         (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).touch()
-    assert sorted(later_ones(later[0])) == later == listed("b.out2.*0.h5*")
-    assert sorted(later_ones("DD07/DD07")) == ["DD07/DD07", "DD08/DD08"]
+    assert sorted(later_ones(later[0], [])) == later == listed("b.out2.*0.h5*")
+    assert sorted(later_ones("DD07/DD07", [])) == ["DD07/DD07", "DD08/DD08"]

@@ -118,8 +118,8 @@ def test_the_same_call_adds_later_outputs_but_never_another_runs(cluster, client
 
 def test_parts_fill_a_run_between_them_and_the_whole_command_resumes_it(cluster, client, tmp_path):
     files = [output(tmp_path, time) for time in range(2)]
-    assert client.ingest("parts", files, "density", part=(1, 3))[0]["ready"] == []
-    assert client.ingest("parts", files, "density", part=(2, 3))[0]["ready"] == [1]
+    assert client.ingest("parts", files, "density", part=(2, 3))[0]["ready"] == []
+    assert client.ingest("parts", files, "density", part=(1, 3))[0]["ready"] == [1]
     assert client.ingest("parts", files, "density")[0]["ready"] == [0, 1]
     assert [mean(cluster, "parts", time) for time in range(2)] == pytest.approx([2, 3])
 

@@ -88,6 +88,7 @@ class Described:
     date: str = ""  # From which its times may count.
     has_unrecorded_clock: bool = False  # Its times rest on a date or an offset that a dataset does not record.
     find_gap: GapFinder = no_gap
+    has_changed: Callable[[], bool] = bool  # Whether its files have, if reading it would not say so.
     has_wrong_checksum: bool = False
     other_files: Sequence[str] = ()  # That hold some of its values.
     raw_offset: int | None = None  # Where it starts, if it lies in its one file in one piece, in C's order.

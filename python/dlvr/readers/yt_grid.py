@@ -13,6 +13,7 @@ import numpy as np
 from ..errors import BadVolume
 from ..metadata import Described
 from ..volume import Volume
+from .finished import watch
 from .pasting import Canvas, Floats
 from .yt_comoving import cure_of_expansion, require_one_frame
 from .yt_curved import curved_voxels, require_intensive
@@ -158,6 +159,7 @@ def from_yt(
     extensive: bool | None = None,
     field_parameters: Mapping[str, Any] | None = None,
     allow_gaps: bool = False,
+    sparse: bool = False,
 ) -> Volume:
     """A field of a yt dataset, or of a file that yt opens, with its place, time and periodic axes, in physical units.
 
@@ -169,6 +171,7 @@ def from_yt(
 
     A spherical or cylindrical one is resampled as by from_spherical(), so it takes `edges`, and a `side` for a `level`.
     Raises BadVolume for other curved or uneven grids, and unless `allow_gaps`, where the mesh does not fill its domain.
+    Unless it is `sparse`, an output with absent chunks or holes in its files is refused as unfinished.
     """
     _require_one_field(field)
     if level is not None and not (isinstance(level, numbers.Integral) and 0 <= level <= _DEEPEST_LEVEL):
@@ -191,7 +194,8 @@ def from_yt(
         found, place = Described(grid), grid.place_in(length_units or mesh.units.length) | {"axes": "xyz"}
         found.periodic = grid.periodic
     label(found, source)
+    watch(found, mesh.dataset)
     found.cure_of_other_grid = "Give from_yt the same level= or side=, and the same length_units=, for every output."
     if mesh.is_cosmological:
         found.cure_of_other_grid += f" {cure_of_expansion(source)}"
-    return Volume(found, **place)
+    return Volume(found, sparse=sparse, **place)

@@ -19,8 +19,9 @@ from ..tree import Tree
 from ..volume import Volume
 from .curved_leaves import ROOT_SIDE
 from .edges import require_edges
-from .leaf_mesh import LeafMesh, needed_for, require_tier, tree_of
-from .outputs import stamp_of
+from .finished import further_files, require_finished
+from .leaf_mesh import LeafMesh, require_tier, tree_of
+from .outputs import files_of, stamp_of
 from .pasting import Floats
 from .shells import Cubes
 from .yt_comoving import cure_of_expansion
@@ -50,6 +51,7 @@ class Reading:
     extensive: bool | None = None
     field_parameters: Mapping[str, Any] = field(default_factory=dict)
     allow_gaps: bool = False
+    sparse: bool = False
     edges: str | None = None
     low: Any = None
     high: Any = None
@@ -90,7 +92,8 @@ class Header:
     @classmethod
     def of(cls, output: Any, reading: Reading) -> Header:
         with _about(str(output)):
-            dataset, stamp = one_dataset(output), stamp_of(output)
+            stamp, dataset = stamp_of(output), one_dataset(output)
+            require_finished([] if reading.sparse else files_of(output))
             units = Units(dataset)
             domain = np.array(
                 [it.to_value("code_length") for it in (dataset.domain_left_edge, dataset.domain_right_edge)]
@@ -125,6 +128,7 @@ class Output:
         self.header, self._output, self._reading = header, output, reading
         with _about(header.name):
             self._mesh = mesh = Mesh(one_dataset(output), reading.periodic)
+            require_finished([] if reading.sparse else further_files(mesh.dataset))
             self._length_units = reading.length_units or mesh.units.length
             self._fields: list[Field] = [
                 field_of(mesh, _field_named(mesh, array), units, reading.length_units, reading.field_parameters)
@@ -200,12 +204,11 @@ class Output:
             volumes.append(Volume(found, **self._leaves.place, **conversion))
         return volumes
 
-    def read(self, tree: Tree, leaves: range, processes: int) -> list[Tiers]:
-        """Each field, ready to give these leaves their margins."""
+    def read(self, tree: Tree, processes: int) -> list[Tiers]:
+        """Each field, ready to give its leaves their margins."""
         with _about(self.header.name):
-            fields = self._leaves.read(tree, self.volumes(tree.block), leaves, processes)
+            fields = self._leaves.read(tree, self.volumes(tree.block), range(len(tree)), processes)
             if stamp_of(self._output) != self.header.stamp:
                 raise Unreadable("it has changed since the load began. Load it once it is finished, or give --follow.")
-        is_whole = needed_for(tree, leaves)[1]
-        in_processes(lambda tiers: tiers.average(is_whole), fields, processes)
+        in_processes(Tiers.average, fields, processes)
         return fields
