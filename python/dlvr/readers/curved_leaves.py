@@ -14,8 +14,7 @@ from ..tiers import Tiers
 from ..tree import Splitter, Tree
 from ..volume import Volume
 from .edges import balance_of, imbalance, require_balanced
-from .leaf_mesh import Mask
-from .pasting import Floats, Indices
+from .pasting import Floats, Indices, Mask
 from .shells import TURN, Cubes, CurvedGrid, Resampled
 
 ROOT_SIDE = 64  # Voxels of tier 0 along the box's longest side.

@@ -8,15 +8,13 @@ from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 import numpy as np
-import numpy.typing as npt
 
 from ..errors import BadVolume
 from ..pieces import MOST_BLOCKS
 from ..tiers import Tiers, block_shape, surroundings
 from ..tree import Splitter, TooLarge, Tree
 from ..volume import Volume
-
-Mask = npt.NDArray[np.bool_]
+from .pasting import Mask
 
 _VOXELS_LIKE_A_LEAF = 4096  # A leaf costs about as much as these, whatever its size.
 _MOST_USUAL_VOXELS = 32**3  # Larger leaves make frames coarser than they need be.

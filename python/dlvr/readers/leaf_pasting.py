@@ -13,17 +13,8 @@ import numpy as np
 
 from ..tiers import Tiers, families, shared_zeros
 from ..tree import Tree
-from .leaf_mesh import Mask
-from .pasting import Canvas, Indices
-
-
-def blocks_met(lows: Indices, highs: Indices) -> tuple[Indices, Indices]:
-    """For boxes of blocks, with their last blocks in `highs`: which box each of their blocks is of, and its place."""
-    sides = highs - lows + 1
-    counts = sides.prod(axis=1)
-    boxes = np.repeat(np.arange(len(lows)), counts)
-    nth, (nx, ny, _) = np.arange(len(boxes)) - (np.cumsum(counts) - counts)[boxes], sides[boxes].T
-    return boxes, lows[boxes] + np.column_stack([nth % nx, nth // nx % ny, nth // (nx * ny)])
+from .boxes import blocks_met
+from .pasting import Canvas, Indices, Mask
 
 
 class LeafCanvas:

@@ -12,6 +12,7 @@ import numpy.typing as npt
 
 Indices = npt.NDArray[np.int64]
 Floats = npt.NDArray[np.float64]
+Mask = npt.NDArray[np.bool_]
 
 
 def _cuts(low: Indices, high: Indices) -> tuple[slice, ...]:
@@ -31,9 +32,7 @@ class Canvas:
         # Of cells that are smaller than a voxel: their sum, and the shares of it that have data and that are filled.
         self._totals: Floats | None = None
 
-    def add_grid(
-        self, sizes: Indices, first: Indices, is_leaf: npt.NDArray[np.bool_], read: Callable[[], Floats]
-    ) -> None:
+    def add_grid(self, sizes: Indices, first: Indices, is_leaf: Mask, read: Callable[[], Floats]) -> None:
         """A box of cells from `first` on. It is read only if it has leaves here, which no finer cells cover."""
         cells_per_voxel, voxels_per_cell = self._ratios(sizes)
         low, high = self._cells_meeting(sizes)
@@ -89,7 +88,7 @@ class Canvas:
     def _cells_meeting(self, sizes: Indices) -> tuple[Indices, Indices]:
         return cells_meeting(self._sizes, self._low, self._high, sizes)
 
-    def _repeat(self, first: Indices, values: Floats, is_leaf: npt.NDArray[np.bool_], voxels_per_cell: Indices) -> None:
+    def _repeat(self, first: Indices, values: Floats, is_leaf: Mask, voxels_per_cell: Indices) -> None:
         low = np.maximum(first * voxels_per_cell, self._low)
         high = np.minimum((first + values.shape) * voxels_per_cell, self._high)
         if self._is_extensive:

@@ -43,7 +43,7 @@ def _is_flat(mesh: Mesh) -> bool:
 def _grid(fields: Sequence[Field], number: int, cubes: Cubes) -> CurvedGrid:
     mesh = fields[0].mesh
     grid, axes, is_cylindrical = mesh.grids[number], _axes_of(mesh), mesh.geometry == "cylindrical"
-    r, polar, phi = (mesh.edges_of(grid, axis) for axis in axes)
+    r, polar, phi = (mesh.edges_of(number, axis) for axis in axes)
     # A run without a coordinate is the same all along it, whatever width yt gives it.
     if _is_flat(mesh):
         polar = cubes.start[2] + cubes.step * np.array([0.0, cubes.shape[0]])
@@ -58,7 +58,7 @@ def _grid(fields: Sequence[Field], number: int, cubes: Cubes) -> CurvedGrid:
         # For neighbours beyond the ends of the first two coordinates, yt takes the other end's.
         for n, axis in enumerate(axes[:2] if field.reach else ()):
             cells, count = np.arange(box[n].start, box[n].stop), grid.ActiveDimensions[axis]
-            gaps = grid.LeftEdge.d[axis] - mesh.left[axis], mesh.right[axis] - grid.RightEdge.d[axis]
+            gaps = mesh.lows[number, axis] - mesh.left[axis], mesh.right[axis] - mesh.highs[number, axis]
             for gap, is_unknown in zip(gaps, (cells < field.reach, cells >= count - field.reach), strict=True):
                 if mesh.is_resolved[axis] and gap < 1e-9 * (mesh.right - mesh.left)[axis]:
                     values.swapaxes(0, n)[is_unknown] = np.nan
@@ -67,7 +67,7 @@ def _grid(fields: Sequence[Field], number: int, cubes: Cubes) -> CurvedGrid:
     return CurvedGrid(
         (mesh.in_length_units(r, cubes.units), polar, phi),
         lambda box: np.stack([read_one(field, box) for field in fields], axis=-1),
-        lambda box: grid.child_mask.transpose(axes)[box],
+        lambda box: mesh.is_leaf(number).transpose(axes)[box],
         is_cylindrical,
     )
 
@@ -75,8 +75,7 @@ def _grid(fields: Sequence[Field], number: int, cubes: Cubes) -> CurvedGrid:
 def _grids(fields: Sequence[Field], cubes: Cubes, allow_gaps: bool) -> tuple[list[CurvedGrid], Sequence[float]]:
     """With their slack."""
     mesh = fields[0].mesh
-    shares = ((grid.RightEdge.d - grid.LeftEdge.d) / (mesh.right - mesh.left) for grid in mesh.grids if not grid.Parent)
-    if not allow_gaps and sum(np.prod(share[mesh.is_resolved]) for share in shares) <= 1 - 1e-5:
+    if not allow_gaps and mesh.filled_share() <= 1 - 1e-5:
         raise BadVolume("yt's cells do not fill the domain. If that is meant, give allow_gaps=True (--allow-gaps).")
     slack = _LENGTH_SLACK * float(mesh.in_length_units(mesh.right[_axes_of(mesh)[0]], cubes.units))
     slacks = slack, slack if mesh.geometry == "cylindrical" else _ANGULAR_SLACK, _ANGULAR_SLACK

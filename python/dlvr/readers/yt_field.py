@@ -165,7 +165,9 @@ class Field:
 
     def _require_neighbours(self) -> None:
         mesh, problem = self.mesh, ""
-        ratios = (mesh.dataset.relative_refinement(n, n + 1) for n in range(mesh.levels.max(initial=0)))
+        ratios = (
+            (mesh.sizes_at(n + 1) // mesh.sizes_at(n))[mesh.is_resolved] for n in range(mesh.levels.max(initial=0))
+        )
         if mesh.is_stretched:
             problem = "yt takes the stretched cells for equal ones"
         elif len({grid.Level for grid in mesh.grids if not grid.Parent}) > 1:

@@ -57,10 +57,8 @@ class _EvenGrid:
         canvas = Canvas(sizes, low, high, self._is_extensive)
         if mesh.grids:
             for number in mesh.grids_meeting(sizes, low, high):
-                grid = mesh.grids[number]
-                canvas.add_grid(
-                    mesh.sizes_at(grid.Level), mesh.firsts[number], grid.child_mask, partial(field.in_grid, number)
-                )
+                own = mesh.sizes_at(mesh.levels[number])
+                canvas.add_grid(own, mesh.firsts[number], mesh.is_leaf(number), partial(field.in_grid, number))
         else:
             for cells in field.in_cells(mesh.corner(sizes, low), mesh.corner(sizes, high)):
                 canvas.add_cells(*cells)

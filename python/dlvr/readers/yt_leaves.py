@@ -14,9 +14,10 @@ from ..processes import in_processes
 from ..tiers import Tiers
 from ..tree import Splitter, Tree, row_keys
 from ..volume import Volume
-from .leaf_mesh import Mask, needed_for
-from .leaf_pasting import LeafCanvas, blocks_met
-from .pasting import Indices
+from .boxes import blocks_met
+from .leaf_mesh import needed_for
+from .leaf_pasting import LeafCanvas
+from .pasting import Indices, Mask
 from .yt_field import Field, in_whole_grids
 
 _CELLS_AT_ONCE = 1 << 19
@@ -110,7 +111,7 @@ class CartesianLeaves:
                 canvas.add_grids(tiers[batch], mesh.firsts[batch], mesh.stops[batch], grids)
                 return ranges
             for number, values in zip(batch, grids, strict=True):
-                canvas.add_finer_grid(tiers[number], mesh.firsts[number], mesh.grids[number].child_mask, values)
+                canvas.add_finer_grid(tiers[number], mesh.firsts[number], mesh.is_leaf(number), values)
             return ranges
 
         is_finer = tiers[numbers] > canvas.tree.finest_tier

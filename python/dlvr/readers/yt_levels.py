@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
+from functools import cached_property
 from typing import Any
 
 import numpy as np
-import numpy.typing as npt
 
 from ..errors import BadVolume
-from .pasting import Floats, Indices, cells_meeting
+from .boxes import covering
+from .pasting import Floats, Indices, Mask, cells_meeting
 from .yt_mesh import Domain, no_equal_cells
 
 _ROUNDING = 1e-6  # Of a cell. A corner this near to a face lies on it.
@@ -26,21 +27,27 @@ class Mesh(Domain):
         self.grids = sorted(grids, key=lambda grid: grid.Level)
         self.levels = np.array([grid.Level for grid in self.grids], np.int64)
         self.root_sizes = np.array(dataset.domain_dimensions, np.int64)
-        self.firsts = self.stops = np.zeros((0, 3), np.int64)
         self.is_stretched = any(hasattr(grid, "cell_widths") for grid in self.grids[:1])
         # yt 4.1 takes a spherical plotfile's cells to reach from pole to pole.
         spans_poles = hasattr(dataset.index, "level_dds") and dataset.index.level_dds[0, 1] == np.pi
         is_misread = self.geometry == "spherical" and self.is_resolved[1] and spans_poles
         self.misplaces_cells = is_misread or hasattr(dataset, "misplaces_cells")  # In the fields that it derives.
-        if self.grids and self.geometry == "cartesian" and not self.is_stretched:
-            self._place_grids()
+
+        self._sizes = [self.root_sizes]  # By level.
+        self.counts = self.firsts = self.stops = np.zeros((0, 3), np.int64)
+        self.lows = self.highs = np.zeros((0, 3))  # The corners, as the file has them.
+        self.misfits = np.zeros(len(self.grids))  # How far those lie from their level's cells, in cells.
+        if self.grids:
+            self._find_corners(is_misread)
+            self._require_within_domain()
+            if not self.is_stretched:
+                self._place_grids()
 
     def sizes_at(self, level: int) -> Indices:
-        """How many of a level's cells span the domain, along each axis. Levels may refine by different ratios."""
-        dataset = self.dataset
-        known = min(level, getattr(dataset.index, "max_level", level))  # A plotfile has ratios only for its own levels.
-        ratio = dataset.relative_refinement(0, known) * np.power(dataset.refine_by, level - known)
-        return np.asarray(self.root_sizes * np.where(self.is_resolved, ratio, 1), np.int64)
+        """How many of a level's cells span the domain, along each axis. Ratios may differ by level and by axis."""
+        known = min(level, len(self._sizes) - 1)
+        ratio = np.power(self.dataset.refine_by, level - known)
+        return np.asarray(self._sizes[known] * np.where(self.is_resolved, ratio, 1), np.int64)
 
     def tier_of(self, sizes: Indices) -> int | None:
         """How often the coarsest level's cells must be halved to give this level's, if that gives them."""
@@ -48,15 +55,42 @@ class Mesh(Domain):
         tier = int(max(ratios)).bit_length() - 1
         return tier if ratios == [1 << tier if side > 1 else 1 for side in self.root_sizes] else None
 
-    def edges_of(self, grid: Any, axis: int) -> Floats:
+    def edges_of(self, number: int, axis: int) -> Floats:
         """Those of a grid's cells."""
-        low, high, count = float(grid.LeftEdge.d[axis]), float(grid.RightEdge.d[axis]), int(grid.ActiveDimensions[axis])
+        low, high = self.lows[number, axis], self.highs[number, axis]
         if self.is_stretched:
-            return np.concatenate([[low], low + np.cumsum(np.asarray(grid.cell_widths[axis], float))[:-1], [high]])
-        if self.misplaces_cells and self.is_resolved[axis]:
-            shares = (grid.start_index[axis] + np.array([0, count])) / self.sizes_at(grid.Level)[axis]
-            low, high = self.left[axis] + shares * (self.right - self.left)[axis]
-        return np.linspace(low, high, count + 1)
+            widths = np.asarray(self.grids[number].cell_widths[axis], float)
+            return np.concatenate([[low], low + np.cumsum(widths)[:-1], [high]])
+        return np.linspace(float(low), float(high), int(self.counts[number, axis]) + 1)
+
+    def is_leaf(self, number: int) -> Mask:
+        """Which of a grid's cells no finer ones cover. yt's own mask knows only one ratio for all axes."""
+        mask, (starts, boxes) = np.ones(self.counts[number], bool), self._covered
+        for low, high in boxes[starts[number] : starts[number + 1]].tolist():
+            mask[low[0] : high[0], low[1] : high[1], low[2] : high[2]] = False
+        return mask
+
+    @property
+    def is_partly_covered(self) -> Mask:
+        """By grid."""
+        return np.diff(self._covered[0]) > 0
+
+    def filled_share(self) -> float:
+        """Of the domain, as its coordinates measure it."""
+        shares = np.prod((self.highs - self.lows) / (self.right - self.left), axis=1, where=self.is_resolved)
+        for number in np.flatnonzero(self.is_partly_covered):
+            shares[number] *= self.is_leaf(number).mean()
+        return float(shares.sum())
+
+    @cached_property
+    def _covered(self) -> tuple[Indices, Indices]:
+        """The boxes of cells that finer grids cover, by grid, and before them where each grid's begin."""
+        if self.is_stretched:  # Such meshes have only leaves.
+            return np.zeros(len(self.grids) + 1, np.int64), np.zeros((0, 2, 3), np.int64)
+        sizes = np.array(self._sizes)[self.levels]
+        grids, finer = covering(self.levels, self.firsts / sizes, self.stops / sizes, self.counts)
+        ends = [it[finer] // (sizes[finer] // sizes[grids]) - self.firsts[grids] for it in (self.firsts, self.stops)]
+        return np.searchsorted(grids, np.arange(len(self.grids) + 1)), np.maximum(np.stack(ends, axis=1), 0)
 
     def gap_at(self, sizes: Indices, voxel: Indices) -> BadVolume:
         return BadVolume(
@@ -64,24 +98,51 @@ class Mesh(Domain):
             "have gaps, give allow_gaps=True (--allow-gaps), and they will have no data."
         )
 
-    def _place_grids(self) -> None:
-        rows = [grid.id - grid._id_offset for grid in self.grids]
-        index = self.dataset.index
-        counts = np.asarray(index.grid_dimensions, np.int64)[rows]
-        lows, highs = (
-            (it.d[rows] - self.left) / (self.right - self.left) for it in (index.grid_left_edge, index.grid_right_edge)
-        )
-        lows[:, ~self.is_resolved], highs[:, ~self.is_resolved] = 0, 1
+    def _find_corners(self, is_misread: bool) -> None:
+        dataset, index, rows = self.dataset, self.dataset.index, [grid.id - grid._id_offset for grid in self.grids]
+        self.counts = np.asarray(index.grid_dimensions, np.int64)[rows]
+        self.lows, self.highs = (np.array(it.d[rows], float) for it in (index.grid_left_edge, index.grid_right_edge))
+        if is_misread:
+            with open(index.header_filename) as header:
+                header.seek(dataset._header_mesh_start)
+                steps = np.array([header.readline().split()[:2] for _ in range(index.max_level + 1)], float)
+            firsts = index.grid_start_index[rows, :2] - dataset.domain_offset[:2] * (steps[0] / steps)[self.levels]
+            self.lows[:, :2] = self.left[:2] + firsts * steps[self.levels]
+            self.highs[:, :2] = self.lows[:, :2] + self.counts[:, :2] * steps[self.levels]
+        if dataset.dataset_type == "flash_hdf5" and self.geometry != "cartesian":  # yt widens a wedge to a full turn.
+            phi = dataset.coordinates.axis_id["phi" if self.geometry == "spherical" else "theta"]
+            self.right = np.where(np.arange(3) == phi, self.highs.max(axis=0), self.right)
+        self.lows[:, ~self.is_resolved] = self.left[~self.is_resolved]
+        self.highs[:, ~self.is_resolved] = self.right[~self.is_resolved]
 
-        # The grids know best: yt 4.1 miscounts the cells of a FLASH run that several ranks wrote as one block.
-        share = counts[0] / (highs[0] - lows[0]) / self.sizes_at(self.levels[0])
-        self.root_sizes = np.where(abs(share - 1) < 0.01, self.root_sizes, np.rint(share * self.root_sizes)).astype(
-            np.int64
-        )
-        sizes = np.array([self.sizes_at(level) for level in range(self.levels[-1] + 1)])[self.levels]
+    def _require_within_domain(self) -> None:
+        beyond = np.maximum(self.left - self.lows, self.highs - self.right) * self.counts / (self.highs - self.lows)
+        if beyond.max() > 2 * _MOST_MISALIGNMENT:
+            raise BadVolume(
+                f"its grids reach from {self.lows.min(axis=0)} to {self.highs.max(axis=0)}, beyond its domain, "
+                f"from {self.left} to {self.right}. If those cells are ghost zones, write the output without them."
+            )
+
+    def _place_grids(self) -> None:
+        """The grids know best. yt has one ratio for all axes, and often one for all levels too."""
+        lows, highs = ((it - self.left) / (self.right - self.left) for it in (self.lows, self.highs))
+        found = {
+            level: np.median((self.counts / (highs - lows))[self.levels == level], axis=0)
+            for level in np.unique(self.levels).tolist()
+        }
+        # yt 4.1 miscounts the cells of a FLASH run that several ranks wrote as one block.
+        share = found[self.levels[0]] / self.sizes_at(self.levels[0])
+        self.root_sizes = np.rint(np.where(abs(share - 1) < 0.01, 1, share) * self.root_sizes).astype(np.int64)
+        self._sizes = [self.root_sizes]
+        for level in range(1, self.levels[-1] + 1):
+            ratios = np.rint(found.get(level, self.sizes_at(level)) / self._sizes[-1]).astype(np.int64)
+            self._sizes.append(self._sizes[-1] * np.maximum(ratios, 1))
+
+        sizes = np.array(self._sizes)[self.levels]
         self.firsts = np.rint(lows * sizes).astype(np.int64)
-        self.stops = self.firsts + counts
-        if max(abs(lows * sizes - self.firsts).max(), abs(highs * sizes - self.stops).max()) > _MOST_MISALIGNMENT:
+        self.stops = self.firsts + self.counts
+        self.misfits = np.maximum(abs(lows * sizes - self.firsts), abs(highs * sizes - self.stops)).max(axis=1)
+        if self.misfits.max() > _MOST_MISALIGNMENT and (self.geometry == "cartesian" or len(found) > 1):
             raise no_equal_cells("its grids do not lie on the cells of their levels")
 
     def grids_meeting(self, sizes: Indices, first: Indices, stop: Indices) -> Indices:
@@ -109,13 +170,13 @@ class Mesh(Domain):
 
     def octree_chunks(
         self, low: Floats, high: Floats, parameters: dict[str, Any] | None = None
-    ) -> Iterator[tuple[Any, Iterator[tuple[Indices, Indices, npt.NDArray[np.bool_]]]]]:
+    ) -> Iterator[tuple[Any, Iterator[tuple[Indices, Indices, Mask]]]]:
         """yt's chunks of the leaves that meet a box, each with a batch for each of its levels.
 
         A batch has that level's sizes, its leaves' indices with a row for each axis, and which of the chunk's they are.
         """
 
-        def batches(chunk: Any) -> Iterator[tuple[Indices, Indices, npt.NDArray[np.bool_]]]:
+        def batches(chunk: Any) -> Iterator[tuple[Indices, Indices, Mask]]:
             levels, places = chunk.ires, ((chunk.fcoords.d - self.left) / (self.right - self.left)).T
             for level in np.unique(levels):
                 sizes, is_chosen = self.sizes_at(level), levels == level

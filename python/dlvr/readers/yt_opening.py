@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from ..errors import BadVolume, Unreadable
+from .yt_ghosts import WithoutGhosts, ghosts_in
 
 
 def one_dataset(given: Any) -> Any:
@@ -20,7 +21,7 @@ def one_dataset(given: Any) -> Any:
     except (OSError, YTException) as error:
         raise Unreadable(f"yt cannot open {given}: {error}") from error
     if isinstance(given, Dataset):
-        return _with_grids(given) if given._index_class.__name__ == "AthenaPPLogarithmicIndex" else given
+        return _with_own_cells(given) if given.dataset_type == "athena_pp" else given
     if hasattr(given, "ds"):
         raise BadVolume("give the whole dataset, and a region's corners as low= and high=")
     raise BadVolume(
@@ -44,13 +45,17 @@ def _loaded(path: Any) -> Any:
         return yt.load(path, hint=names[0])
 
 
-def _with_grids(dataset: Any) -> Any:
-    """yt 4.1 merges Athena++'s stretched blocks into unstructured meshes. This opens the file again, with its blocks.
+def _with_own_cells(dataset: Any) -> Any:
+    """Opens an output of Athena++ again if it has ghost zones, or if yt 4.1 would merge its stretched blocks.
 
-    yt takes their cells to be even, so it gets all fields wrong that depend on a cell's place or size.
+    yt 4.1 takes those blocks' cells to be even, so it gets all fields wrong that depend on a cell's place or size.
     """
     from yt.frontends.athena_pp.data_structures import AthenaPPHierarchy
 
+    is_merged = dataset._index_class.__name__ == "AthenaPPLogarithmicIndex"
+    has_ghosts = any(ghosts_in(dataset._handle))
+    if not (is_merged or has_ghosts):
+        return dataset
     again = object.__new__(type(dataset))  # yt's own way would give the user's dataset again.
     type(dataset).__init__(
         again,
@@ -59,8 +64,11 @@ def _with_grids(dataset: Any) -> Any:
         units_override=dataset.units_override,
         unit_system=dataset._unit_system_name,
     )
-    again._index_class, again.logarithmic, again.misplaces_cells = AthenaPPHierarchy, False, True
-    widths = [np.diff(again._handle[f"x{axis}f"][:].astype(float)) for axis in (1, 2, 3)]
-    for grid in again.index.grids:
-        grid.cell_widths = [along[grid.id] for along in widths]
+    if has_ghosts:
+        again._handle = WithoutGhosts(again._handle)
+    if is_merged:
+        again._index_class, again.logarithmic, again.misplaces_cells = AthenaPPHierarchy, False, True
+        widths = [np.diff(again._handle[f"x{axis}f"][:].astype(float)) for axis in (1, 2, 3)]
+        for grid in again.index.grids:
+            grid.cell_widths = [along[grid.id] for along in widths]
     return again

@@ -15,8 +15,8 @@ from ..processes import in_processes
 from ..tiers import Tiers
 from ..tree import Splitter, Tree
 from ..volume import Volume
-from .leaf_mesh import Mask, needed_for
-from .pasting import Floats, Indices, overlaps
+from .leaf_mesh import needed_for
+from .pasting import Floats, Indices, Mask, overlaps
 from .yt_field import Field
 
 _ROUNDING = 0.01  # Of a voxel. Some codes store their cells' edges in float32.
@@ -36,10 +36,10 @@ class UnevenLeaves:
         steps = (mesh.right - mesh.left) / mesh.root_sizes
         self._edges = [
             [
-                (mesh.edges_of(grid, axis) - mesh.left[axis]) / steps[axis] if is_resolved else np.arange(2.0)
+                (mesh.edges_of(number, axis) - mesh.left[axis]) / steps[axis] if is_resolved else np.arange(2.0)
                 for axis, is_resolved in enumerate(mesh.is_resolved)
             ]
-            for grid in mesh.grids
+            for number in range(len(mesh.grids))
         ]
         self._lows, self._highs = (np.array([[it[end] for it in edges] for edges in self._edges]) for end in (0, -1))
 
@@ -84,7 +84,7 @@ class UnevenLeaves:
             edges = [each * scale for each, scale in zip(self._edges[number], scales, strict=True)]
             firsts = [np.searchsorted(edges[n][1:-1], faces[n][0], "right") for n in range(3)]
             cells = tuple(slice(firsts[n], np.searchsorted(edges[n][1:-1], faces[n][-1]) + 1) for n in range(3))
-            is_leaf = self._mesh.grids[number].child_mask[cells]
+            is_leaf = self._mesh.is_leaf(number)[cells]
             values = np.array([field.in_grid(number)[cells] for field in self._fields])
             has_data = is_leaf & np.isfinite(values)
             terms = np.concatenate([np.where(has_data, values, 0), has_data, [is_leaf]])
