@@ -75,7 +75,7 @@ def _counter_of(parts: Sequence[str], others: Iterable[Sequence[str]]) -> list[i
     if alike:
         places = [n for n in in_name if any(other[n] != parts[n] for other in alike)]
     else:
-        is_last = {len(parts) - 2} if not parts[-1] else set()
+        is_last = {len(parts) - 2} if not parts[-1] and not "".join(parts).endswith((".h5", ".hdf5")) else set()
         places = [n for n in in_name if n in is_last or re.fullmatch(r"0\d+", parts[n])]
     if in_name and len(places) != 1:
         raise BadVolume(
