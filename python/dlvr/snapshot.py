@@ -20,15 +20,20 @@ class Snapshot:
     """A saved block never changes, so all is read once before any is sent, and must read the same when it is sent."""
 
     def __init__(self, volume: Volume, block: int) -> None:
-        """Raises BadVolume for one that cannot be read, or that float32 would lose."""
+        """Raises BadVolume for one that cannot be read, that float32 would lose, or that fails its proof."""
         self.volume, self.block = volume, block
         self._checksums: list[int] = []
         self._zeros = self._without_data = 0
         self._pieces = pieces = pieces_of(volume.shape, block)
         self.blocks, self.most_call_bytes = range(pieces[0].ids.size), most_piece_bytes(block)
 
-        def note(values: npt.NDArray[np.float32]) -> None:
-            own = values[pieces[len(self._checksums)].without_margin]
+        sums: list[tuple[float, int]] = []
+
+        def note(values: npt.NDArray[np.float32], stored: npt.NDArray[np.float64]) -> None:
+            own = values[cuts := pieces[len(self._checksums)].without_margin]
+            if volume.source.prove:
+                is_finite = np.isfinite(stored[cuts])
+                sums.append((stored[cuts].sum(where=is_finite), np.count_nonzero(is_finite)))
             self._zeros += np.count_nonzero(own == 0)
             self._without_data += own.size - np.count_nonzero(np.isfinite(own))
             self._checksums.append(zlib.crc32(values.data))
@@ -36,6 +41,8 @@ class Snapshot:
         forget_small_pieces()
         volume.survey((piece.voxels for piece in pieces), note)
         forget_small_pieces()
+        if volume.source.prove:
+            volume.source.prove(*map(sum, zip(*sums, strict=True)))
 
     @property
     def shares(self) -> str:

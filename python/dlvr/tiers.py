@@ -69,19 +69,27 @@ class Tiers:
         """A leaf's voxels, without those beyond the volume's faces."""
         return np.asarray(self.values[leaf][tuple(slice(cut.stop - cut.start) for cut in self.tree.voxels(leaf))])
 
-    def average(self, is_wanted: npt.NDArray[np.bool_] | None = None) -> None:
-        """Gives each voxel of the branches the mean by volume of the finite leaf voxels in it.
+    def sums(self) -> tuple[npt.NDArray[np.float64], Indices]:
+        """For each leaf, the sum of its finite voxels and their number."""
+        tree, voxels = self.tree, math.prod(block_shape(self.tree))
+        with np.errstate(invalid="ignore"):
+            sums = self.values[: len(tree)].reshape(len(tree), -1).sum(axis=1, dtype=float)
+        counts = np.full(len(tree), voxels)
+        is_cut = np.any((tree.places * tree.block + block_shape(tree)[::-1]) > tree.shape_at(tree.tiers), axis=1)
+        for leaf in np.flatnonzero(is_cut | ~np.isfinite(sums)).tolist():
+            is_finite = np.isfinite(own := self.own(leaf))
+            sums[leaf], counts[leaf] = own.sum(dtype=float, where=is_finite), np.count_nonzero(is_finite)
+        return sums, counts
 
-        `is_wanted` may choose some nodes, with all their descendants.
-        """
+    def average(self) -> None:
+        """Gives each voxel of the branches the mean by volume of the finite leaf voxels in it."""
         tree, count = self.tree, len(self.tree)
-        volume = 0.5 ** np.count_nonzero(tree.is_refined)
+        volume = tree.voxel_volume(1)
         # Only two tiers' totals are kept: the sums of values times volumes, and the volumes.
         totals = finer_totals = np.zeros(0)
         rows = np.zeros(len(tree.node_tiers), np.int64)
         for tier in reversed(range(tree.finest_tier)):
             branches = count + np.flatnonzero(tree.node_tiers[count:] == tier)
-            branches = branches if is_wanted is None else branches[is_wanted[branches]]
             rows[branches] = np.arange(len(branches))
             finer_totals, totals = totals, shared_zeros((2, len(branches), *block_shape(tree)), np.float64)
             for parents, children, cuts in families(tree, branches):
@@ -127,7 +135,7 @@ class Tiers:
     def _neighbourhoods(self, ids: Indices) -> tuple[npt.NDArray[np.float32], Indices]:
         """The blocks of their own tiers around these leaves, and for each leaf its 27 rows among them."""
         tree = self.tree
-        tiers, places = surroundings(tree, ids)
+        tiers, places = _surroundings(tree, ids)
         nodes = tree.find(tiers, places)
         ups = tiers - tree.node_tiers[nodes]
         keys = np.column_stack([nodes, ups, places * (ups > 0)[:, None]])
@@ -145,7 +153,7 @@ class Tiers:
         return pool, rows.reshape(len(ids), len(_AROUND))
 
 
-def surroundings(tree: Tree, leaves: Indices) -> tuple[Indices, Indices]:
+def _surroundings(tree: Tree, leaves: Indices) -> tuple[Indices, Indices]:
     """The tiers and places of the 27 blocks around each leaf. Beyond a face, the nearest block stands in."""
     tiers = tree.tiers[leaves]
     last = (tree.shape_at(tiers) - 1) // tree.block

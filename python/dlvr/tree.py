@@ -6,6 +6,7 @@ import math
 import numbers
 from collections.abc import Callable, Sequence
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
@@ -79,6 +80,10 @@ class Tree:
 
     def shape_at(self, tier: int | Indices) -> Indices:
         return np.asarray(np.array(self.shape) << np.multiply.outer(tier, self.is_refined))
+
+    def voxel_volume(self, tier: int | Indices) -> Any:
+        """In voxels of tier 0."""
+        return 0.5 ** (tier * np.count_nonzero(self.is_refined))
 
     def voxels(self, leaf: int) -> Box:
         """Those of a leaf, as slices along z, y and x of its tier's array."""

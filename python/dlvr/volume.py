@@ -287,16 +287,17 @@ class Volume:
             "offset": encoding.offset,
         }
 
-    def survey(self, pieces: Iterable[Box] | None = None, take: Callable[[Any], None] = lambda values: None) -> None:
-        """Reads boxes that cover it, and hands on each one's float32 values. With none, it reads what its checks need.
+    def survey(self, pieces: Iterable[Box] | None = None, take: Callable[..., None] = lambda *read: None) -> None:
+        """Reads boxes that cover it, and hands on each one's float32 values and stored numbers.
 
-        Raises BadVolume if float32 would lose the field, and warns if it has no data at all.
+        With no boxes, it reads what its checks need. Raises BadVolume if float32 would lose the field, and warns if
+        it has no data at all.
         """
         found = ValueRange()
         for box in pieces or boxes(self.shape, _PIECE_SHAPE):
-            values = self._decoded(self._stored(box), found)
+            values = self._decoded(stored := self._stored(box), found)
             if pieces:
-                take(_as_float32(values))
+                take(_as_float32(values), stored)
             elif self._is_exact and not found.is_empty and not (self._encoding.doubt or self.source.has_overlaps):
                 break
         self.require_kept_by_float32(found)

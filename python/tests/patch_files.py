@@ -4,8 +4,17 @@ from __future__ import annotations
 
 import h5py
 import numpy as np
+import pytest
+from yt.data_objects.static_output import Dataset
 
 COVERED = -1e30  # In ghost zones, and in cells that finer ones cover.
+
+
+@pytest.fixture(autouse=True)
+def forgotten_offsets():
+    """Import it with patches(). yt would give a plotfile's offset to the datasets of all later tests."""
+    yield
+    Dataset.domain_offset[:] = 0
 
 
 def volumes_of(geometry, edges):

@@ -33,8 +33,10 @@ class Loaded:
         return voxels_of(self.volume, self.fields[field])
 
     def integral(self, field=0):
-        _, sides, values = self.voxels(field)
-        return np.nansum(values * sides.prod(axis=1))
+        sums = [np.nansum(self.fields[field].own(leaf), dtype=float) for leaf in range(len(self.tree))]
+        return np.sum(
+            sums * np.prod(self.volume.spacing * (self.tree.shape / self.tree.shape_at(self.tree.tiers)), axis=1)
+        )
 
 
 def voxels_of(volume, tiers):
@@ -277,8 +279,10 @@ def test_a_run_in_r_and_phi_is_a_slab(tmp_path):
 def test_a_density_keeps_its_mass_even_at_the_edge():
     edges = np.r_[0.5, 0.53, 0.75, 1], np.pi / 2 + np.r_[-0.04, 0.04], np.r_[0, 0.5, 1]
     run, mass = curved("spherical", edges, lambda r, t, p: r**-30)
-    with pytest.warns(UserWarning, match="count the outside as empty"):
-        loaded = Loaded(run, [DENSITY, "temperature"])
+    assert Loaded(run, [DENSITY, "temperature"]).integral() == pytest.approx(mass, rel=0.01)
+    with pytest.raises(BadVolume, match=r"density would make its integral .* too high.*--edges dilute"):
+        Loaded(run, [DENSITY, "temperature"], max_tier=0)
+    loaded = Loaded(run, [DENSITY, "temperature"], max_tier=0, edges="dilute")
     assert loaded.integral() == pytest.approx(mass, rel=0.01)
     np.testing.assert_array_equal(loaded.voxels(1)[2], np.where(loaded.voxels()[2] > 0, 5, np.nan))
 

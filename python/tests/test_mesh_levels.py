@@ -5,7 +5,7 @@ from __future__ import annotations
 import numpy as np
 import pytest
 import yt
-from patch_files import mesh_blocks, patches
+from patch_files import forgotten_offsets, mesh_blocks, patches  # noqa: F401
 from test_mesh_leaves import DENSITY, Loaded
 from test_yt import in_pieces
 
@@ -51,6 +51,16 @@ def test_a_curved_plotfile_with_unequal_ratios_or_an_offset(tmp_path, geometry, 
     mass, _ = patches(run, [1, 0.7], [2, 2.2], [8, 8], middles([8, 8], [ratios]), slope, geometry, offset)
     loaded = Loaded(str(run), max_tier=0)
     assert loaded.integral() == pytest.approx(mass, rel=0.01)
+
+
+def test_one_plotfiles_offset_does_not_move_anothers_gradient(tmp_path):
+    for offset in 0, 3:
+        patches(tmp_path / f"plt{offset}", [0] * 3, [1] * 3, [8] * 3, [], slope, offset=offset)
+    plain, shifted = (yt.load(tmp_path / name) for name in ("plt0", "plt3"))
+    values = in_pieces(from_yt(plain, ("gas", "density_gradient_y"), periodic=""))
+    np.testing.assert_allclose(values[1:-1, 1:-1, 1:-1], 2, rtol=1e-6)
+    with pytest.raises(BadVolume, match="numbered from 0"):
+        from_yt(shifted, ("gas", "density_gradient_y"), periodic="")
 
 
 @pytest.mark.parametrize("growth", [np.linspace, np.geomspace])

@@ -31,10 +31,13 @@ def test_particles_give_the_same_doubles_in_any_piece(name):
     smoothed = {"smoothing_length": np.full(2000, 0.9), "density": 1 + RANDOM.random(2000)} if name[0] == "io" else {}
     dataset = particles(RANDOM.uniform(0, 7.1, (3, 2000)), 7.1, **smoothed)
     field, sizes = Field(Mesh(dataset, None), name, None, {}), np.full(3, 16)
-    whole = yt_particles.deposited(field, sizes, 0 * sizes, sizes)
-    part = yt_particles.deposited(field, sizes, np.array([5, 3, 10]), np.array([16, 12, 13]))
+    whole = yt_particles.ParticleGrid(field, sizes, 0 * sizes, sizes).read(0 * sizes, sizes)
+    part = yt_particles.ParticleGrid(field, sizes, 0 * sizes, sizes).read(np.array([5, 3, 10]), np.array([16, 12, 13]))
     np.testing.assert_array_equal(part, whole[5:, 3:12, 10:13])
-    np.testing.assert_allclose(whole, dataset.arbitrary_grid([0] * 3, [7.1] * 3, sizes)[name].d, rtol=1e-5)
+    if smoothed:
+        assert whole.mean() * 7.1**3 == pytest.approx(2000)
+    else:
+        np.testing.assert_allclose(whole, dataset.arbitrary_grid([0] * 3, [7.1] * 3, sizes)[name].d, rtol=1e-5)
 
 
 @pytest.mark.parametrize("side", [67.77, 142.857, 0.1, 147.6])

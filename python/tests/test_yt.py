@@ -195,11 +195,11 @@ def test_a_gradient_is_refused_where_yt_has_no_neighbours():
 def test_field_parameters_reach_smoothed_particles(is_periodic):
     data = {f"particle_position_{axis}": RANDOM.random(200) for axis in "xyz"}
     data |= {"particle_mass": np.ones(200), "smoothing_length": np.full(200, 0.3), "density": np.ones(200)}
+    offsets = np.array([data[f"particle_position_{axis}"] for axis in "xyz"]).T - [0.2, 0.5, 0.6]
+    data["distance"] = np.linalg.norm(offsets - is_periodic * np.rint(offsets), axis=1)
     dataset = yt.load_particles(data, bbox=np.array([[0, 1.0]] * 3), periodicity=(is_periodic,) * 3)
-    whole, field = dataset.arbitrary_grid([0, 0, 0], [1, 1, 1], [16] * 3), ("io", "particle_radius")
-    whole.set_field_parameter("center", dataset.arr([0.2, 0.5, 0.6], "code_length"))
-    volume = from_yt(dataset, field, 4, field_parameters={"center": [0.2, 0.5, 0.6]})
-    np.testing.assert_allclose(in_pieces(volume, side=8), whole[field].d, rtol=1e-5)
+    volume = from_yt(dataset, ("io", "particle_radius"), 4, field_parameters={"center": [0.2, 0.5, 0.6]})
+    np.testing.assert_allclose(in_pieces(volume, side=8), in_pieces(from_yt(dataset, ("io", "distance"), 4)), rtol=1e-5)
 
 
 def test_particles_beside_a_mesh_are_deposited_at_the_level_that_is_asked_for():
@@ -211,16 +211,15 @@ def test_particles_beside_a_mesh_are_deposited_at_the_level_that_is_asked_for():
         from_yt(dataset, ("io", "particle_mass"))
 
 
-@pytest.mark.parametrize("field", [("io", "density"), ("deposit", "io_density"), ("deposit", "io_cic")])
+@pytest.mark.parametrize("field", [("deposit", "io_density"), ("deposit", "io_cic")])
 def test_particles(field):
     count = 300
     data = {f"particle_position_{axis}": RANDOM.random(count) for axis in "xyz"}
     data["particle_mass"] = np.ones(count)
-    if field == ("io", "density"):
-        data |= {"smoothing_length": np.full(count, 0.2), "density": 1 + RANDOM.random(count)}
     dataset = yt.load_particles(data, bbox=np.array([[0, 1.0]] * 3))
     expected = dataset.arbitrary_grid([0, 0, 0], [1, 1, 1], [16] * 3)[field].d
-    np.testing.assert_allclose(in_pieces(from_yt(dataset, field, level=4), side=8), expected, rtol=1e-5)
+    values = in_pieces(from_yt(dataset, field, level=4), side=8)
+    np.testing.assert_allclose(values, expected, rtol=1e-5)
 
 
 def test_a_list_of_particles_is_refused():

@@ -182,8 +182,7 @@ def test_a_curved_grid_may_grow_within_its_box(cluster, client, tmp_path):
         blocks = Blocks((8, 8), [], None, low=0.0, step=(1 + time) / 8)
         return plotfile(tmp_path / f"plt{time}", blocks, {"density": lambda r, z, _: 1.0}, time, coordinates=1)
 
-    with pytest.warns(UserWarning, match="count the outside as empty"):
-        client.ingest("growing", [cylinder(0), cylinder(2)], "density", block=32)
+    client.ingest("growing", [cylinder(0), cylinder(2)], "density", block=32)
     assert client.dataset("growing")["origin"] == [-3, -3, 0]
     assert mean(cluster, "growing", 0) == pytest.approx(np.pi / 108, rel=0.01)
     with pytest.raises(dlvr.BadVolume, match="grown out of the box"):

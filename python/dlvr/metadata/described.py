@@ -98,6 +98,8 @@ class Described:
     holds_means: bool = False  # Of stored numbers, from which the fill values had to be left out beforehand.
     periodic: str = ""  # The axes along which it repeats, such as "xz".
     cure_of_other_grid: str = ""  # If its reader chose its grid, how to have it choose that of the other timesteps.
+    # Takes the sum of its finite numbers and their count. Raises BadVolume unless those prove a resampling right.
+    prove: Callable[[float, int], None] | None = None
     refinement: Refinement | None = None  # Then the array gives only the shape of tier 0.
 
     def __post_init__(self) -> None:

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import math
-import warnings
 from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -13,14 +13,20 @@ from ..processes import in_processes
 from ..tiers import Tiers
 from ..tree import Splitter, Tree
 from ..volume import Volume
-from .edges import balance_of, imbalance, require_balanced
+from .edges import require_curved_kept, rules_for
 from .pasting import Floats, Indices, Mask
-from .shells import TURN, Cubes, CurvedGrid, Resampled
+from .proof import Totals, by_field
+from .shells import MOST_OFF_A_FLAT_FACE, TURN, Cubes, CurvedGrid, Resampled, domain_of
 
-ROOT_SIDE = 64  # Voxels of tier 0 along the box's longest side.
+if TYPE_CHECKING:
+    from .yt_field import Field
 
 _ROUNDING = 1e-6
 _JOBS_A_PROCESS = 16
+_CURE = "A deeper --max-tier, or a smaller box with --min and --max, gives smaller voxels (max_tier=, low= and high=)."
+
+# A voxel at the grid's edge counts whole or not at all. To keep the volume to 1%, there are at least so many there.
+_ACROSS_THE_GRID, _ALONG_THE_OUTER_RADIUS, _ALONG_THE_INNER_RADIUS = 12, 24, 10
 
 
 def _least_in(widths: Floats, firsts: Indices, stops: Indices) -> Floats:
@@ -63,11 +69,35 @@ def _has_smaller_cells(grid: CurvedGrid, extents: Floats, size: float) -> Indice
     return rows[np.minimum(_least_in(np.diff(r), *shells), np.minimum(heights, radius * np.diff(phi).min())) < size]
 
 
-class CurvedLeaves:
-    """A LeafMesh, whose grids give all its fields. `cubes` are the voxels of tier 0.
+def _is_coarse_at_edge(grids: Sequence[CurvedGrid], domain: Floats, extents: Floats, cubes: Cubes) -> Mask:
+    """Which of these boxes meet a face of the domain that needs smaller voxels, however large its cells are."""
+    (inner, outer), (south, north), (first, last) = domain
+    is_cylindrical, step = grids[0].is_cylindrical, cubes.step * (1 - _ROUNDING)
+    first_shell = min(grid.edges[0][1] for grid in grids)
+    arcs = np.maximum(extents[0, 0], first_shell) / _ACROSS_THE_GRID
+    faces = [(0, outer, min((outer - inner) / _ACROSS_THE_GRID, outer / _ALONG_THE_OUTER_RADIUS))]
+    if inner * _ALONG_THE_INNER_RADIUS > first_shell:
+        faces.append((0, inner, min((outer - inner) / _ACROSS_THE_GRID, inner / _ALONG_THE_INNER_RADIUS)))
+    for end in south, north:
+        if not is_cylindrical and abs(math.sin(end)) > _ROUNDING:
+            faces.append((1, end, arcs * (north - south)))
+        elif is_cylindrical and cubes.shape[0] > 1:
+            off = abs(math.remainder(end - cubes.start[2], cubes.step))
+            faces.append((1, end, 0 if off > MOST_OFF_A_FLAT_FACE * (north - south) else math.inf))
+    if last - first < TURN * (1 - _ROUNDING):
+        faces += [(2, end, arcs * (last - first)) for end in (first, last)]
 
-    `are_densities` tells which fields have an integral to keep. If that is not known, all must keep it or be refused.
-    """
+    def meets(axis: int, low: float, high: float) -> Mask:
+        apart = extents[axis].mean(axis=0) - (low + high) / 2
+        apart = (apart + math.pi) % TURN - math.pi if axis == 2 else apart
+        return np.asarray(abs(apart) <= (np.ptp(extents[axis], axis=0) + high - low) / 2)
+
+    is_coarse = np.any([meets(axis, end, end) & (step > longest) for axis, end, longest in faces], axis=0)
+    return np.asarray(is_coarse & np.all([meets(axis, *ends) for axis, ends in enumerate(domain)], axis=0))
+
+
+class CurvedLeaves:
+    """A LeafMesh, whose grids give all its fields. `cubes` are the voxels of tier 0. A plain array has no `fields`."""
 
     blocks: Sequence[int] = 16, 32
 
@@ -76,67 +106,38 @@ class CurvedLeaves:
         grids: Sequence[CurvedGrid],
         cubes: Cubes,
         edges: str | None,
-        are_densities: Sequence[bool] | None = None,
+        fields: Sequence[Field] = (),
         slack: Sequence[float] = (0, 0, 0),
     ) -> None:
-        self._grids, self._cubes, self._edges, self._are_densities, self._slack = (
-            grids,
-            cubes,
-            edges,
-            are_densities,
-            slack,
-        )
+        self._grids, self._cubes, self._slack = grids, cubes, slack
+        self._rules = rules_for(edges, [field.is_per_volume for field in fields] or [False])
+        # The cells that lack a gradient's neighbours are no edge of the grid's, and only its resampling is proven.
+        self._have_rims = [bool(field.reach) for field in fields] or [False]
         self.shape: Sequence[int] = cubes.shape[::-1]
         self.place = {"origin": cubes.start.tolist(), "spacing": [cubes.step] * 3, "length_units": cubes.units}
 
     def splitter(self, block: int) -> Splitter:
+        domain = domain_of(self._grids)
+
         def split(tier: int, places: Indices) -> Mask:
             cubes = self._cubes.refined(tier)
             corners = places * block, np.minimum(places * block + block, cubes.shape[::-1])
             lows, highs = (cubes.start + cubes.step * it for it in corners)
             extents = _extents(lows, highs, self._grids[0].is_cylindrical)
-            is_split = np.zeros(len(places), bool)
+            is_split = _is_coarse_at_edge(self._grids, domain, extents, cubes)
             for grid in self._grids:
                 is_split[_has_smaller_cells(grid, extents, cubes.step * (1 - _ROUNDING))] = True
             return is_split
 
         return split
 
-    def read(self, tree: Tree, volumes: Sequence[Volume], leaves: range, processes: int) -> list[Tiers]:
-        """It makes all leaves, since only all of them show whether the mass is kept."""
-        fields = [Tiers(tree) for _ in volumes]
-        rules = self._rules(self._edges, len(volumes))
-        ranges, balances = self._fill(fields, volumes, rules, processes)
-        if self._are_densities is None:
-            require_balanced(balances[0], self._edges, "")
-        elif not self._edges:
-            densities = zip(volumes, balances, self._are_densities, strict=True)
-            errors = [(volume, imbalance(balance[:2])) for volume, balance, is_one in densities if is_one]
-            if spoilt := next((f"{it.field} of {it.name} {error}" for it, error in errors if error), ""):
-                warnings.warn(
-                    f"whole voxels at the grid's edge would make the integral of {spoilt}. So the densities there "
-                    "count the outside as empty, which keeps their integrals and lowers their least values.",
-                    stacklevel=1,
-                )
-                ranges = self._fill(fields, volumes, self._rules("dilute", len(volumes)), processes)[0]
-        for volume, found in zip(volumes, ranges, strict=True):
-            volume.require_kept_by_float32(found)
-        return fields
-
-    def _rules(self, edges: str | None, count: int) -> list[str | None]:
-        if edges == "dilute" and self._are_densities and any(self._are_densities):
-            return ["dilute" if is_density else "fill" for is_density in self._are_densities]
-        return [edges] * count
-
-    def _fill(
-        self, fields: Sequence[Tiers], volumes: Sequence[Volume], rules: Sequence[str | None], processes: int
-    ) -> tuple[list[ValueRange], Floats]:
-        tree, edges = fields[0].tree, "dilute" if "dilute" in rules else None
+    def read(self, tree: Tree, volumes: Sequence[Volume], processes: int) -> list[Tiers]:
+        fields, edges = [Tiers(tree) for _ in volumes], "dilute" if "dilute" in self._rules else None
         tiers = [self._cubes.refined(tier) for tier in range(tree.finest_tier + 1)]
         voxels = [Resampled(self._grids, cubes, edges, self._slack) for cubes in tiers]
 
-        def fill(leaves: Indices) -> tuple[list[ValueRange], Floats]:
-            ranges, balances = [ValueRange() for _ in fields], np.zeros((len(fields), 4))
+        def fill(leaves: Indices) -> tuple[list[ValueRange], list[list[Totals]]]:
+            ranges, totals = [ValueRange() for _ in fields], [[Totals(), Totals()] for _ in fields]
             for leaf in leaves.tolist():
                 box, tier = tree.voxels(leaf), tree.tiers[leaf]
                 for field in fields:
@@ -146,11 +147,16 @@ class CurvedLeaves:
                         slice(cut.start - own.start, cut.stop - own.start) for cut, own in zip(part, box, strict=True)
                     )
                     for number, coverage in enumerate(coverages):
-                        values = coverage.values(rules[number])
-                        balances[number] += balance_of(coverage, values, 1 / math.prod(map(float, tiers[tier].shape)))
+                        values = coverage.values(self._rules[number])
+                        totals[number] = by_field([totals[number], coverage.totals(values, tree.voxel_volume(tier))])
                         fields[number].values[leaf][within] = volumes[number].converted(values, ranges[number])
-            return ranges, balances
+            return ranges, totals
 
         found = in_processes(fill, np.array_split(np.arange(len(tree)), _JOBS_A_PROCESS * processes), processes)
-        ranges = [ValueRange.around(some[number] for some, _ in found) for number in range(len(fields))]
-        return ranges, np.sum([balances for _, balances in found], axis=0)
+        cells = self._cubes.totals_of(self._grids, len(fields))
+        for number, volume in enumerate(volumes):
+            rule = "fill" if self._have_rims[number] else self._rules[number]
+            saved = by_field([totals[number] for _, totals in found])
+            require_curved_kept(volume.field or "the field", cells[number], saved, rule, _CURE)
+            volume.require_kept_by_float32(ValueRange.around(ranges[number] for ranges, _ in found))
+        return fields

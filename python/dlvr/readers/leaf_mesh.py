@@ -1,4 +1,4 @@
-"""What the readers of refined volumes share: the choice of a tree, and which of its nodes a writer needs."""
+"""What the readers of refined volumes share, such as the choice of a tree."""
 
 from __future__ import annotations
 
@@ -11,10 +11,9 @@ import numpy as np
 
 from ..errors import BadVolume
 from ..pieces import MOST_BLOCKS
-from ..tiers import Tiers, block_shape, surroundings
+from ..tiers import Tiers, block_shape
 from ..tree import Splitter, TooLarge, Tree
 from ..volume import Volume
-from .pasting import Mask
 
 _VOXELS_LIKE_A_LEAF = 4096  # A leaf costs about as much as these, whatever its size.
 _MOST_USUAL_VOXELS = 32**3  # Larger leaves make frames coarser than they need be.
@@ -30,8 +29,8 @@ class LeafMesh(Protocol):
 
     def splitter(self, block: int) -> Splitter: ...
 
-    def read(self, tree: Tree, volumes: Sequence[Volume], leaves: range, processes: int) -> list[Tiers]:
-        """For each field, at least these leaves and those that their margins need. The volumes convert the values."""
+    def read(self, tree: Tree, volumes: Sequence[Volume], processes: int) -> list[Tiers]:
+        """Each field's leaves, once they have proven to add up to what the cells do. The volumes convert the values."""
 
 
 def require_tier(max_tier: int | None) -> None:
@@ -69,15 +68,3 @@ def tree_of(
         best = tree
     assert best
     return best
-
-
-def needed_for(tree: Tree, leaves: range) -> tuple[Mask, Mask]:
-    """Which nodes have some of the leaves that these leaves' margins come from, and which have only such."""
-    marks = np.ones(len(tree), np.int64)
-    if len(leaves) < len(tree):
-        around = np.unique(tree.find(*surroundings(tree, np.arange(leaves.start, leaves.stop))))
-        firsts, ends = tree.first_leaves[around], tree.first_leaves[around] + tree.leaf_counts[around]
-        marks = np.cumsum(np.bincount(firsts, minlength=len(tree) + 1) - np.bincount(ends, minlength=len(tree) + 1))
-    before = np.append(0, np.cumsum(marks > 0))
-    counts = before[tree.first_leaves + tree.leaf_counts] - before[tree.first_leaves]
-    return counts > 0, counts == tree.leaf_counts

@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from ..encoding import ValueRange
 from ..tiers import Tiers, families, shared_zeros
 from ..tree import Tree
 from .boxes import blocks_met
@@ -20,8 +21,8 @@ from .pasting import Canvas, Indices, Mask
 class LeafCanvas:
     """Values are indexed [x][y][z], as yt's are. Cells that are finer than their leaf must come from one process."""
 
-    def __init__(self, tree: Tree, are_extensive: Sequence[bool]) -> None:
-        self.tree, self._are_extensive = tree, are_extensive
+    def __init__(self, tree: Tree, are_extensive: Sequence[bool], rules: Sequence[str | None]) -> None:
+        self.tree, self._are_extensive, self._rules = tree, are_extensive, rules
         self.fields = [Tiers(tree) for _ in are_extensive]
         self._is_set = shared_zeros(self.fields[0].values.shape, bool)
         self._means: dict[int, list[Canvas]] = {}  # By leaf.
@@ -70,18 +71,26 @@ class LeafCanvas:
         for field, own in zip(self.fields, values, strict=True):
             field.values[voxels] = own
 
-    def finish(self, is_needed: Mask) -> Indices | None:
-        """Completes the needed nodes. If some voxel has no cell, it gives one's tier, x, y and z."""
+    def finish(self, ranges: Sequence[ValueRange]) -> Indices | None:
+        """Adds the sums of cells to the `ranges`. If the cells do not fill some voxel, it gives its tier, x, y, z."""
         tree, count, gap = self.tree, len(self.tree), None
         for leaf, canvases in self._means.items():
-            is_filled = np.ones(self.fields[0].own(leaf).shape[::-1], bool)
+            is_set = self._is_set[leaf][tuple(map(slice, self.fields[0].own(leaf).shape))].T
+            is_filled = np.ones(is_set.shape, bool)
             is_filled[tuple((canvases[0].gaps() % tree.block).T)] = False
-            self._is_set[leaf][tuple(map(slice, is_filled.T.shape))] |= is_filled.T
-            for field, canvas in zip(self.fields, canvases, strict=True):
-                np.copyto(field.own(leaf).T, canvas.values(), where=is_filled, casting="same_kind")
+            means = [canvas.values() for canvas in canvases]
+            is_partly_filled = ~(is_filled | is_set) & np.isfinite(means).any(axis=0)
+            if is_partly_filled.any():
+                gap = np.append(tree.tiers[leaf], tree.places[leaf] * tree.block + np.argwhere(is_partly_filled)[0])
+            is_set |= (is_filled := is_filled | is_partly_filled)
+            for field, own, found, is_extensive in zip(self.fields, means, ranges, self._are_extensive, strict=True):
+                if is_extensive:
+                    found.add(own)
+                with np.errstate(over="ignore"):
+                    np.copyto(field.own(leaf).T, own, where=is_filled, casting="same_kind")
         for tier in range(tree.finest_tier):
-            self._repeat(count + np.flatnonzero((tree.node_tiers[count:] == tier) & is_needed[count:]))
-        for leaf in np.flatnonzero(is_needed[:count] & ~self._is_set[:count].all(axis=(1, 2, 3))).tolist():
+            self._repeat(count + np.flatnonzero(tree.node_tiers[count:] == tier))
+        for leaf in np.flatnonzero(~self._is_set[:count].all(axis=(1, 2, 3))).tolist():
             is_gap = ~self._is_set[leaf][tuple(map(slice, self.fields[0].own(leaf).shape))]
             if gap is None and is_gap.any():
                 gap = np.append(tree.tiers[leaf], tree.places[leaf] * tree.block + np.argwhere(is_gap)[0, ::-1])
@@ -93,7 +102,10 @@ class LeafCanvas:
         if leaf not in self._means:
             low, high = np.array([(cut.start, cut.stop) for cut in self.tree.voxels(leaf)[::-1]]).T
             sizes = self.tree.shape_at(self.tree.tiers[leaf])
-            self._means[leaf] = [Canvas(sizes, low, high, is_extensive) for is_extensive in self._are_extensive]
+            self._means[leaf] = [
+                Canvas(sizes, low, high, sums, rule == "dilute")
+                for sums, rule in zip(self._are_extensive, self._rules, strict=True)
+            ]
         return self._means[leaf]
 
     def _repeat(self, branches: Indices) -> None:

@@ -23,10 +23,12 @@ class Canvas:
     """The voxels from `low` to `high`, of which `sizes` span the domain.
 
     A voxel has the value of the cell that it lies in, or the mean by volume of the cells in it that have data. Of an
-    extensive field it has its share of that cell, or the sum of those cells.
+    extensive field it has its share of that cell, or the sum of those cells. If it `is_diluted`, cells without data
+    count as 0.
     """
 
-    def __init__(self, sizes: Indices, low: Indices, high: Indices, is_extensive: bool) -> None:
+    def __init__(self, sizes: Indices, low: Indices, high: Indices, is_extensive: bool, is_diluted: bool) -> None:
+        self._is_summed = is_extensive or is_diluted
         self._sizes, self._low, self._high, self._is_extensive = sizes, low, high, is_extensive
         self._values, self._is_in_a_cell = np.full(high - low, np.nan), np.zeros(high - low, bool)
         # Of cells that are smaller than a voxel: their sum, and the shares of it that have data and that are filled.
@@ -73,7 +75,7 @@ class Canvas:
         if self._totals is None:
             return self._values
         sums, with_data, _ = self._totals
-        means = sums if self._is_extensive else sums / np.where(with_data > 0, with_data, 1)
+        means = sums if self._is_summed else sums / np.where(with_data > 0, with_data, 1)
         return np.where(with_data > 0, means, self._values)
 
     def gaps(self) -> Indices:

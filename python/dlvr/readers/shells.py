@@ -21,14 +21,21 @@ import numpy.typing as npt
 from ..errors import BadVolume
 from ..grid import Axis, Extent
 from ..quantities import in_units
-from .edges import Coverage, balance_of, require_balanced, require_edges
+from .curved_sums import totals_within
+from .edges import Coverage, require_curved_kept, require_edges
 from .pasting import Floats, overlaps
 from .polar import Shares
+from .proof import Totals, by_field
 
 Box = tuple[slice, ...]
 
 TURN = 2 * math.pi
 _MOST_VOXELS_A_SIDE = 1 << 16
+ROOT_SIDE = 64  # Voxels of tier 0 along the box's longest side, unless it is thin.
+MOST_OFF_A_FLAT_FACE = 0.004  # Of a cylinder's height.
+_FEW_VOXELS = 8  # Along a side. The last must then end where the box does.
+_LEAST_ACROSS_A_TUBE = 48
+_MOST_USUAL_SIDE = 4096
 _MOST_SIDE_AT_ONCE = 48
 _MOST_VALUES_READ = 1 << 23
 _THIN = 0.5  # Of a voxel. The default box tells of shells that are thinner.
@@ -41,6 +48,7 @@ class CurvedGrid:
     read: Callable[[Box], Floats]  # Indexed so too, and then by field. NaN where there is no data.
     is_leaf: Callable[[Box], Any] = lambda box: True  # False where finer cells cover these.
     is_cylindrical: bool = False
+    is_own: Callable[[Box], Any] = lambda box: True  # The same, as the load's proof finds it.
 
 
 def _surroundings(ends: Floats, width: float, is_cylindrical: bool) -> Iterator[CurvedGrid]:
@@ -54,15 +62,43 @@ def _surroundings(ends: Floats, width: float, is_cylindrical: bool) -> Iterator[
             yield CurvedGrid(edges, lambda box: np.full((1, 1, 1, 1), np.nan), is_cylindrical=is_cylindrical)
 
 
+def _fitted(step: float, lengths: Floats, faces: Floats | None, is_root: bool) -> float:
+    """A step no longer than this one, with which voxels end on the faces of a thin box, or on a cylinder's flat ones.
+
+    Those `faces` are counted from the box's low one.
+    """
+    least, length = 0 if is_root else lengths.max() / _MOST_USUAL_SIDE, lengths.min()
+    is_whole_height = faces is not None and np.allclose(faces, [0, lengths[2]], 0, 1e-6 * lengths[2])
+    if is_root and faces is not None and not is_whole_height and 0 <= faces[0] < faces[1] <= lengths[2]:
+        slack, steps = MOST_OFF_A_FLAT_FACE * np.ptp(faces), (faces[1] / count for count in itertools.count(1))
+        length = next(it for it in steps if abs(math.remainder(faces[0], it)) <= slack)
+        length *= 2 ** max(math.floor(math.log2(step / length)), 0)  # A deeper tier may end there too.
+    elif is_whole_height:
+        length = lengths[2]
+    elif length >= _FEW_VOXELS * step:
+        length = step
+    if length > least:
+        step = float(length / math.ceil(length / step - 1e-6))
+    # A tree never halves an axis of one voxel.
+    while is_root and lengths.min() < step * (1 + 1e-6):
+        step /= 2
+    while not is_root and is_whole_height and lengths[0] < _LEAST_ACROSS_A_TUBE * step and step > 2 * least:
+        step /= 2
+    return step
+
+
 class Cubes:
     """The voxels. By default they cover the whole grid, with two for each of its shells, but 64 to 1024 a side.
 
-    The grid reaches out to `radius`. A cylinder has its own `heights`, the least and the greatest z.
+    The grid reaches out to `radius`. A cylinder has its own `heights`, the least and the greatest z. Those are the same
+    in a run without z. Tier 0 of a tree has no count of `shells`.
     """
 
     def __init__(
-        self, radius: float, shells: int, units: str, side: int | None, low: Any, high: Any, heights: Any = None
+        self, radius: float, shells: int | None, units: str, side: int | None, low: Any, high: Any, heights: Any = None
     ) -> None:
+        is_flat = heights is not None and heights[0] == heights[1]
+        heights = [0, 1e-9 * radius] if is_flat else heights
         usual = np.column_stack([[-radius, radius]] * 2 + [[-radius, radius] if heights is None else heights])
         start, end = (
             own if corner is None else np.array(in_units(corner, units, name, BadVolume), float)
@@ -71,10 +107,14 @@ class Cubes:
         if start.shape != (3,) or end.shape != (3,) or not np.all(np.isfinite(end - start) & (start < end)):
             raise BadVolume("the box's corners are x, y, z, and the high one must lie above the low one")
         self.is_chosen = not (side is None and low is None and high is None)
-        side = min(max(2 * shells, 64), 1024) if side is None else side
-        if not 1 <= side <= _MOST_VOXELS_A_SIDE:
+        if side is not None and not 1 <= side <= _MOST_VOXELS_A_SIDE:
             raise BadVolume(f"the side is 1 to {_MOST_VOXELS_A_SIDE} voxels, not {side}")
-        self.units, self.start, self.step = units, start, float(np.max(end - start)) / side
+        lengths = (end - start)[: 2 if is_flat else 3]
+        step = float(np.max(end - start)) / (side or (min(max(2 * shells, 64), 1024) if shells else ROOT_SIDE))
+        if not side:
+            faces = None if heights is None or is_flat else np.subtract(heights, start[2])
+            step = _fitted(step, lengths, faces, is_root=not shells)
+        self.units, self.start, self.end, self.step = units, start, end, step
         self.shape = tuple(max(math.ceil(length / self.step - 1e-6), 1) for length in (end - start)[::-1])
 
     @property
@@ -89,9 +129,20 @@ class Cubes:
         cubes.start, cubes.step, cubes.shape = np.array(start, float), step, tuple(counts)[::-1]
         return cubes
 
+    @property
+    def box(self) -> Floats:
+        """Their low and their high corner."""
+        return np.array([self.start, self.start + self.step * np.array(self.shape[::-1])])
+
     def contains(self, other: Cubes) -> bool:
-        ours, theirs = (np.r_[-it.start, it.start + it.step * np.array(it.shape[::-1])] for it in (self, other))
-        return bool(np.all(theirs <= ours + 1e-6 * self.step))
+        """The box that those were asked to cover."""
+        (low, high), slack = self.box, 1e-6 * self.step
+        return bool(np.all((low <= other.start + slack) & (high >= other.end - slack)))
+
+    def totals_of(self, grids: Sequence[CurvedGrid], fields: int) -> list[Totals]:
+        """Of the grids' own cells in their box. A volume is counted in these voxels."""
+        low, high = self.box
+        return totals_within(grids, low, high, self.step, fields)
 
     def centres(self, box: Box, is_cylindrical: bool) -> tuple[Floats, Floats, Floats]:
         """Their three coordinates, which broadcast to the box."""
@@ -151,6 +202,12 @@ def _ends_of(grids: Sequence[CurvedGrid]) -> Floats:
     return np.array([[edges[[0, -1]] for edges in grid.edges] for grid in grids])
 
 
+def domain_of(grids: Sequence[CurvedGrid]) -> Floats:
+    """By coordinate, the low and the high end."""
+    ends = _ends_of(grids)
+    return np.stack([ends[..., 0].min(axis=0), ends[..., 1].max(axis=0)], axis=1)
+
+
 class Resampled:
     """Indexed [z][y][x]. The grids' outer edges may be off by `slack`, by axis."""
 
@@ -160,12 +217,10 @@ class Resampled:
         require_edges(edges)
         self._grids, self._cubes, self._edges, self._slack = grids, cubes, edges, slack
         self._is_cylindrical = grids[0].is_cylindrical
-        self._is_checked = edges == "fill"
+        self._unproven = grids
         self._shells = np.concatenate([[r[:-1], r[1:]] for r in (grid.edges[0] for grid in grids)], axis=1)
         if edges == "dilute":
-            ends = _ends_of(grids)
-            domain = np.stack([ends[..., 0].min(axis=0), ends[..., 1].max(axis=0)], axis=1)
-            self._grids = [*grids, *_surroundings(domain, 3 * cubes.step, self._is_cylindrical)]
+            self._grids = [*grids, *_surroundings(domain_of(grids), 3 * cubes.step, self._is_cylindrical)]
         self._ends = _ends_of(self._grids)
 
     def warn_of_small_shells(self) -> None:
@@ -182,14 +237,13 @@ class Resampled:
             )
 
     def __getitem__(self, box: Box) -> Floats:
-        """Raises BadVolume if the grids' edges would spoil the mass. The first call reads all voxels to learn that."""
-        if not self._is_checked:
+        """The first call reads all voxels, and raises BadVolume unless they add up to what the cells do."""
+        if self._unproven:
             parts = self.coverages(tuple(slice(0, size) for size in self._cubes.shape))
-            balance = sum((balance_of(coverage, coverage.values(self._edges)) for _, (coverage,) in parts), np.zeros(4))
-            require_balanced(
-                balance, self._edges, "Choose smaller voxels with --side, or --min and --max (side=, low= and high=). "
-            )
-            self._is_checked = True
+            voxels = by_field([(Totals(), Totals()), *(it.totals(it.values(self._edges), 1) for _, (it,) in parts)])
+            cure = "Choose smaller voxels with --side, or --min and --max (side=, low= and high=)."
+            require_curved_kept("the field", self._cubes.totals_of(self._unproven, 1)[0], voxels, self._edges, cure)
+            self._unproven = ()
         values = np.full([cut.stop - cut.start for cut in box], np.nan)
         for part, (coverage,) in self.coverages(tuple(box)):
             cuts = (

@@ -18,7 +18,7 @@ from ..metadata.described import LazyArray, Refinement
 from ..processes import usable_cores
 from ..tiers import Tiers
 from ..volume import Volume, as_numpy
-from .curved_leaves import ROOT_SIDE, CurvedLeaves
+from .curved_leaves import CurvedLeaves
 from .leaf_mesh import require_tier, tree_of
 from .pasting import Floats
 from .shells import TURN, Box, Cubes, CurvedGrid, Resampled
@@ -117,8 +117,7 @@ def resampled(
     if side is not None if refined else max_tier is not None:
         raise BadVolume("a grid that is loaded with --refined takes --max-tier (max_tier=), and any other --side")
     require_tier(max_tier)
-    side = ROOT_SIDE if refined else side
-    cubes = Cubes(edges[0].max(), len(edges[0]) - 1, coordinates[0].units, side, low, high)
+    cubes = Cubes(edges[0].max(), None if refined else len(edges[0]) - 1, coordinates[0].units, side, low, high)
     marks = replace(source.encoding.with_fills(fill_values), scale=1, offset=0)
     dtype = np.result_type(source.array.dtype, np.float32)
     falling = [axis for axis in range(3) if edges[axis][0] > edges[axis][-1]]
@@ -149,7 +148,7 @@ def resampled(
         all_cells = cells(volume.moment_key[:leading], tuple(slice(0, len(each) - 1) for each in edges))
         mesh = leaves(all_cells.__getitem__)
         tree = tree_of(mesh.shape, mesh.splitter, [block], max_tier)
-        return mesh.read(tree, [volume], range(len(tree)), usable_cores())[0]
+        return mesh.read(tree, [volume], usable_cores())[0]
 
     refinement = None
     if refined:

@@ -10,6 +10,7 @@ import numpy as np
 
 from ..errors import BadVolume
 from ..metadata.described import Described, LazyArray
+from .cell_sums import OwnCells
 from .curved_leaves import CurvedLeaves
 from .pasting import Floats
 from .shells import TURN, Box, Cubes, CurvedGrid, Resampled
@@ -40,7 +41,7 @@ def _is_flat(mesh: Mesh) -> bool:
     return mesh.geometry == "cylindrical" and not mesh.is_resolved[_axes_of(mesh)[1]]
 
 
-def _grid(fields: Sequence[Field], number: int, cubes: Cubes) -> CurvedGrid:
+def _grid(fields: Sequence[Field], number: int, cubes: Cubes, own: OwnCells) -> CurvedGrid:
     mesh = fields[0].mesh
     grid, axes, is_cylindrical = mesh.grids[number], _axes_of(mesh), mesh.geometry == "cylindrical"
     r, polar, phi = (mesh.edges_of(number, axis) for axis in axes)
@@ -69,6 +70,7 @@ def _grid(fields: Sequence[Field], number: int, cubes: Cubes) -> CurvedGrid:
         lambda box: np.stack([read_one(field, box) for field in fields], axis=-1),
         lambda box: mesh.is_leaf(number).transpose(axes)[box],
         is_cylindrical,
+        lambda box: own.are_in(number).transpose(axes)[box],
     )
 
 
@@ -79,18 +81,19 @@ def _grids(fields: Sequence[Field], cubes: Cubes, allow_gaps: bool) -> tuple[lis
         raise BadVolume("yt's cells do not fill the domain. If that is meant, give allow_gaps=True (--allow-gaps).")
     slack = _LENGTH_SLACK * float(mesh.in_length_units(mesh.right[_axes_of(mesh)[0]], cubes.units))
     slacks = slack, slack if mesh.geometry == "cylindrical" else _ANGULAR_SLACK, _ANGULAR_SLACK
-    return [_grid(fields, number, cubes) for number in range(len(mesh.grids))], slacks
+    own = OwnCells(mesh)
+    return [_grid(fields, number, cubes, own) for number in range(len(mesh.grids))], slacks
 
 
-def cubes_around(mesh: Mesh, domain: Floats, units: str, side: int | None, corners: Sequence[Floats | None]) -> Cubes:
+def cubes_around(
+    mesh: Mesh, domain: Floats, units: str, side: int | None, corners: Sequence[Floats | None], is_root: bool = False
+) -> Cubes:
     """`domain` has the low and the high ends of yt's axes. It and the box's corners are in the code's units."""
     radial, polar, _ = _axes_of(mesh)
     ends = mesh.in_length_units(domain, units)
     low, high = (None if corner is None else mesh.in_length_units(corner, units) for corner in corners)
-    shells = int(mesh.sizes_at(mesh.levels[-1])[radial])
-    heights = (
-        None if mesh.geometry == "spherical" else [0, 1e-9 * ends[1, radial]] if _is_flat(mesh) else ends[:, polar]
-    )
+    shells = None if is_root else int(mesh.sizes_at(mesh.levels[-1])[radial])
+    heights = None if mesh.geometry == "spherical" else [0, 0] if _is_flat(mesh) else ends[:, polar]
     return Cubes(ends[1, radial], shells, units, side, low, high, heights)
 
 
@@ -112,4 +115,4 @@ def curved_voxels(
 
 def curved_leaves(fields: Sequence[Field], cubes: Cubes, allow_gaps: bool, edges: str | None) -> CurvedLeaves:
     grids, slack = _grids(fields, cubes, allow_gaps)
-    return CurvedLeaves(grids, cubes, edges, [field.is_per_volume for field in fields], slack)
+    return CurvedLeaves(grids, cubes, edges, fields, slack)

@@ -174,6 +174,8 @@ class Field:
             problem = "yt has none where the level changes in a mesh that stores only its finest blocks"
         elif any(np.any(ratio != 2) for ratio in ratios):
             problem = "yt gets them wrong unless every level refines by 2"
+        elif mesh.dataset.domain_offset.any():
+            problem = "yt gets them wrong unless the domain's cells are numbered from 0"
         elif not np.array_equal(mesh.root_sizes, mesh.dataset.domain_dimensions):
             problem = "yt has miscounted this domain's cells"
         elif self._mended_offsets and not self._is_padded_here:
@@ -213,9 +215,17 @@ class Field:
 
     def in_chunk(self, chunk: Any, sizes: Indices, cells: Indices, is_chosen: Any) -> Floats:
         """The values of one of the batches of Mesh.octree_chunks()."""
+        return self._known(self.in_rows(chunk)[is_chosen], cells, sizes)
+
+    def in_rows(self, chunk: Any) -> Floats:
+        """The values of a chunk's leaves or particles."""
         if (values := self._of(chunk)).ndim != 1:
             raise self._no_scalar()
-        return self._known(values[is_chosen], cells, sizes)
+        return values
+
+    @property
+    def particle_inputs(self) -> list[Any]:
+        return [name for name, info in self._inputs.items() if info.sampling_type == "particle"]
 
     def _of(self, cells: Any) -> Floats:
         dataset = self.mesh.dataset

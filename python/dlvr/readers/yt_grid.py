@@ -13,13 +13,16 @@ import numpy as np
 from ..errors import BadVolume
 from ..metadata import Described
 from ..volume import Volume
+from .cell_sums import of_box
+from .edges import cartesian_rule, require_cartesian_kept, require_edges
 from .finished import watch
 from .pasting import Canvas, Floats
+from .proof import Totals
 from .yt_comoving import cure_of_expansion, require_one_frame
 from .yt_curved import curved_voxels, require_intensive
 from .yt_levels import Mesh
 from .yt_opening import one_dataset
-from .yt_particles import deposited, list_of_particles
+from .yt_particles import ParticleGrid, list_of_particles
 
 if TYPE_CHECKING:
     from .yt_field import Field
@@ -37,12 +40,20 @@ class _EvenGrid:
     dtype = np.dtype(np.float64)
 
     def __init__(
-        self, field: Field, level: int, box: tuple[Floats, Floats], is_extensive: bool, allow_gaps: bool
+        self,
+        field: Field,
+        level: int,
+        box: tuple[Floats, Floats],
+        is_extensive: bool,
+        allow_gaps: bool,
+        edges: str | None,
     ) -> None:
+        self._edges = edges
         self._field, self._mesh, self._is_extensive, self._allow_gaps = field, field.mesh, is_extensive, allow_gaps
         self._sizes = self._mesh.sizes_at(level)
         self._first, self._stop = self._mesh.cells_meeting(self._sizes, *box)
         self.shape = tuple((self._stop - self._first).tolist())
+        self._particles = None if field.is_on_mesh else ParticleGrid(field, self._sizes, self._first, self._stop)
         wraps = self._mesh.is_periodic & (self.shape == self._sizes)
         self.periodic = "".join("xyz"[axis] for axis in np.flatnonzero(wraps))
 
@@ -52,9 +63,9 @@ class _EvenGrid:
     def __getitem__(self, key: tuple[slice, ...]) -> Floats:
         field, mesh, sizes = self._field, self._mesh, self._sizes
         low, high = self._first + [cut.start for cut in key], self._first + [cut.stop for cut in key]
-        if not field.is_on_mesh:
-            return deposited(field, sizes, low, high)
-        canvas = Canvas(sizes, low, high, self._is_extensive)
+        if self._particles:
+            return self._particles.read(low, high)
+        canvas = Canvas(sizes, low, high, self._is_extensive, self._edges == "dilute")
         if mesh.grids:
             for number in mesh.grids_meeting(sizes, low, high):
                 own = mesh.sizes_at(mesh.levels[number])
@@ -65,6 +76,17 @@ class _EvenGrid:
         if not self._allow_gaps and len(gaps := canvas.gaps()):
             raise mesh.gap_at(sizes, gaps[0])
         return canvas.values()
+
+    def prove(self, total: float, count: int) -> None:
+        field, mesh, voxel = self._field, self._mesh, 1 / math.prod(self._sizes.tolist())
+        if self._particles:
+            return self._particles.prove(total)
+        cells = of_box(
+            field, mesh.corner(self._sizes, self._first), mesh.corner(self._sizes, self._stop), self._is_extensive
+        )
+        voxels = Totals(total * (1 if self._is_extensive else voxel), count * voxel)
+        rule = cartesian_rule(self._edges, self._is_extensive, field.reach)
+        require_cartesian_kept(field.name[1], cells, voxels, voxel * math.prod(self.shape), rule)
 
 
 def _finest_level(mesh: Mesh, box: tuple[Floats, Floats], cell_counts: Mapping[int, int]) -> int:
@@ -89,15 +111,18 @@ def _finest_level(mesh: Mesh, box: tuple[Floats, Floats], cell_counts: Mapping[i
 
 
 def _even_grid(
-    field: Field, level: int | None, box: tuple[Floats, Floats], extensive: bool | None, allow_gaps: bool
+    field: Field,
+    level: int | None,
+    box: tuple[Floats, Floats],
+    extensive: bool | None,
+    allow_gaps: bool,
+    edges: str | None,
 ) -> _EvenGrid:
     mesh = field.mesh
     cell_counts = mesh.cell_counts(*box) if mesh.has_cells else {}
     level = _finest_level(mesh, box, cell_counts) if level is None else level
     is_resampled = field.is_on_mesh and set(cell_counts) != {level}
-    grid = _EvenGrid(field, level, box, is_resampled and field.keeps_its_sum(extensive), allow_gaps)
-    if not field.is_on_mesh:
-        grid[(slice(0, 1),) * 3]  # Only making a voxel shows whether yt can.
+    grid = _EvenGrid(field, level, box, is_resampled and field.keeps_its_sum(extensive), allow_gaps, edges)
     if field.is_of_particles and field.is_amount and extensive is not False:
         raise BadVolume(
             f"smoothing {field.name} gives the mean of the particles' values, and does not keep their sum. Load the "
@@ -167,18 +192,20 @@ def from_yt(
     `periodic` names the axes that wrap, where yt does not know them. `field_parameters` are yt's, such as center (by
     default the domain's), normal and bulk_velocity.
 
-    A spherical or cylindrical one is resampled as by from_spherical(), so it takes `edges`, and a `side` for a `level`.
+    A spherical or cylindrical one is resampled as by from_spherical(), so it takes a `side` for a `level`.
+    Where cells with data cover a voxel only in part, `edges` may keep the integral ("dilute") or the values ("fill").
     Raises BadVolume for other curved or uneven grids, and unless `allow_gaps`, where the mesh does not fill its domain.
     Unless it is `sparse`, an output with absent chunks or holes in its files is refused as unfinished.
     """
     _require_one_field(field)
+    require_edges(edges)
     if level is not None and not (isinstance(level, numbers.Integral) and 0 <= level <= _DEEPEST_LEVEL):
         raise BadVolume(f"the level is a whole number from 0 to {_DEEPEST_LEVEL}, not {level!r}")
     mesh = Mesh(one_dataset(dataset), periodic)
     if mesh.geometry == "cartesian" and mesh.is_stretched:
         raise BadVolume("its grid is stretched, and from_yt takes only equal cells. Load it with client.ingest.")
-    if level if mesh.geometry != "cartesian" else (side, edges) != (None, None):
-        raise BadVolume("a spherical or cylindrical dataset takes a side and edges, and any other a level")
+    if level if mesh.geometry != "cartesian" else side is not None:
+        raise BadVolume("a spherical or cylindrical dataset takes a side, and any other a level")
     source = field_of(mesh, field, units, length_units, field_parameters or {})
     corners = [None if it is None else mesh.point(it, length_units or "code_length") for it in (low, high)]
 
@@ -188,8 +215,11 @@ def from_yt(
         found = curved_voxels(source, place["length_units"], side, corners, allow_gaps, edges)
     else:
         box = mesh.left if corners[0] is None else corners[0], mesh.right if corners[1] is None else corners[1]
-        grid = _even_grid(source, level, box, extensive, allow_gaps)
-        found, place = Described(grid), grid.place_in(length_units or mesh.units.length) | {"axes": "xyz"}
+        grid = _even_grid(source, level, box, extensive, allow_gaps, edges)
+        found, place = (
+            Described(grid, prove=grid.prove),
+            grid.place_in(length_units or mesh.units.length) | {"axes": "xyz"},
+        )
         found.periodic = grid.periodic
     label(found, source)
     watch(found, mesh.dataset)

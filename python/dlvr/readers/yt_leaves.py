@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Sequence
 from functools import cached_property
 
@@ -15,13 +16,17 @@ from ..tiers import Tiers
 from ..tree import Splitter, Tree, row_keys
 from ..volume import Volume
 from .boxes import blocks_met
-from .leaf_mesh import needed_for
+from .cell_sums import OwnCells, of_chunk
+from .edges import cartesian_rule, require_cartesian_kept, rules_for
 from .leaf_pasting import LeafCanvas
-from .pasting import Indices, Mask
+from .pasting import Indices
+from .proof import Totals, by_field
 from .yt_field import Field, in_whole_grids
 
 _CELLS_AT_ONCE = 1 << 19
 _LEAST_BLOCK = BLOCKS[0]
+
+_Read = tuple[list[ValueRange], list[Totals]]  # Of the cells, by field.
 
 
 def _unique(places: Indices) -> Indices:
@@ -34,7 +39,10 @@ class CartesianLeaves:
 
     blocks: Sequence[int] = BLOCKS
 
-    def __init__(self, fields: Sequence[Field], length_units: str, extensive: bool | None, allow_gaps: bool) -> None:
+    def __init__(
+        self, fields: Sequence[Field], length_units: str, extensive: bool | None, allow_gaps: bool, edges: str | None
+    ) -> None:
+        self._rules = rules_for(edges, [field.is_per_volume for field in fields])
         self._fields, self._extensive, self._allow_gaps = fields, extensive, allow_gaps
         self._mesh = mesh = fields[0].mesh
         self.shape: Sequence[int] = mesh.root_sizes.tolist()
@@ -48,18 +56,24 @@ class CartesianLeaves:
             split[tier - 1] = places = _unique(np.concatenate([places, own]) // 2)
         return lambda tier, blocks: np.isin(row_keys(blocks), row_keys(split.get(tier, blocks[:0])))
 
-    def read(self, tree: Tree, volumes: Sequence[Volume], leaves: range, processes: int) -> list[Tiers]:
+    def read(self, tree: Tree, volumes: Sequence[Volume], processes: int) -> list[Tiers]:
         is_resampled = tree.finest_tier > 0 or max(self._blocks_with_cells) > 0
-        canvas = LeafCanvas(tree, [is_resampled and field.keeps_its_sum(self._extensive) for field in self._fields])
-        is_needed = needed_for(tree, leaves)[0]
+        are_extensive = [is_resampled and field.keeps_its_sum(self._extensive) for field in self._fields]
+        canvas = LeafCanvas(tree, are_extensive, self._rules)
         if self._mesh.grids:
-            ranges = self._read_grids(canvas, volumes, is_needed, processes)
+            ranges, cells = self._read_grids(canvas, volumes, are_extensive, processes)
         else:
-            ranges = self._read_octree(canvas, volumes)
+            ranges, cells = self._read_octree(canvas, volumes, are_extensive)
+        gap = canvas.finish(ranges)
         for volume, found in zip(volumes, ranges, strict=True):
             volume.require_kept_by_float32(found)
-        if (gap := canvas.finish(is_needed)) is not None and not self._allow_gaps:
+        if gap is not None and not self._allow_gaps:
             raise self._mesh.gap_at(tree.shape_at(gap[0]), gap[1:])
+        shares = tree.voxel_volume(tree.tiers) / math.prod(tree.shape)
+        for number, (sums, counts) in enumerate(in_processes(Tiers.sums, canvas.fields, processes)):
+            voxels = Totals(np.sum(sums * (1 if are_extensive[number] else shares)), np.sum(counts * shares))
+            rule = cartesian_rule(self._rules[number], are_extensive[number], self._fields[number].reach)
+            require_cartesian_kept(volumes[number].field, cells[number], voxels, 1, rule)
         return canvas.fields
 
     def _tier_of(self, sizes: Indices) -> int:
@@ -86,12 +100,13 @@ class CartesianLeaves:
         return {tier: _unique(np.concatenate(some)) for tier, some in found.items()}
 
     def _read_grids(
-        self, canvas: LeafCanvas, volumes: Sequence[Volume], is_needed: Mask, processes: int
-    ) -> list[ValueRange]:
-        mesh, tiers = self._mesh, self._grid_tiers
-        met, nodes = canvas.nodes_met(tiers, mesh.firsts, mesh.stops)
-        numbers = np.unique(met[is_needed[nodes]])
-        numbers = numbers[np.argsort([mesh.grids[number].id for number in numbers])]  # As the files have them.
+        self, canvas: LeafCanvas, volumes: Sequence[Volume], are_extensive: Sequence[bool], processes: int
+    ) -> _Read:
+        mesh, tiers, own = self._mesh, self._grid_tiers, OwnCells(self._mesh)
+        numbers, is_covered = (
+            np.argsort([grid.id for grid in mesh.grids]),
+            mesh.is_partly_covered,
+        )  # In the files' order.
 
         def in_batches(some: Indices) -> list[Indices]:
             cells = np.cumsum(np.prod(mesh.stops[some] - mesh.firsts[some], axis=1))
@@ -99,30 +114,39 @@ class CartesianLeaves:
                 batch for batch in np.split(some, np.flatnonzero(np.diff(cells // _CELLS_AT_ONCE)) + 1) if batch.size
             ]
 
-        def paste(batch: Indices) -> list[ValueRange]:
+        def paste(batch: Indices) -> _Read:
             ranges = [ValueRange() for _ in volumes]
             batch, stored = in_whole_grids(self._fields, batch)
             fields = list(map(Volume.converted, volumes, stored, ranges))
+            if is_covered[batch].any():  # Covered cells are not saved, so they may hold anything.
+                is_leaf = np.concatenate(list(map(mesh.is_leaf, batch)), axis=None)
+                ranges = [ValueRange() for _ in volumes]
+                for volume, values, found in zip(volumes, stored, ranges, strict=True) if is_leaf.any() else ():
+                    volume.converted(values[is_leaf], found)
             shapes = mesh.stops[batch] - mesh.firsts[batch]
             ends = np.cumsum(counts := shapes.prod(axis=1))
             places = zip((ends - counts).tolist(), ends.tolist(), shapes.tolist(), strict=True)
             grids = [[values[start:end].reshape(shape) for values in fields] for start, end, shape in places]
             if tiers[batch[0]] <= canvas.tree.finest_tier:
                 canvas.add_grids(tiers[batch], mesh.firsts[batch], mesh.stops[batch], grids)
-                return ranges
-            for number, values in zip(batch, grids, strict=True):
-                canvas.add_finer_grid(tiers[number], mesh.firsts[number], mesh.is_leaf(number), values)
-            return ranges
+            else:
+                for number, cells in zip(batch, grids, strict=True):
+                    canvas.add_finer_grid(tiers[number], mesh.firsts[number], mesh.is_leaf(number), cells)
+            return ranges, own.of_grids(batch, fields, are_extensive)
 
         is_finer = tiers[numbers] > canvas.tree.finest_tier
         found = in_processes(paste, in_batches(numbers[~is_finer]), processes)
         found += map(paste, in_batches(numbers[is_finer]))
-        return [ValueRange.around(batch[field] for batch in found) for field in range(len(volumes))]
+        ranges = [ValueRange.around(some[field] for some, _ in found) for field in range(len(volumes))]
+        return ranges, by_field([cells for _, cells in found])
 
-    def _read_octree(self, canvas: LeafCanvas, volumes: Sequence[Volume]) -> list[ValueRange]:
-        mesh, ranges = self._mesh, [ValueRange() for _ in volumes]
+    def _read_octree(self, canvas: LeafCanvas, volumes: Sequence[Volume], are_extensive: Sequence[bool]) -> _Read:
+        mesh, ranges, found = self._mesh, [ValueRange() for _ in volumes], []
         for chunk, batches in mesh.octree_chunks(mesh.left, mesh.right, self._fields[0].parameters):
             for sizes, cells, rows in batches:
                 stored = (field.in_chunk(chunk, sizes, cells, rows) for field in self._fields)
-                canvas.add_cells(self._tier_of(sizes), cells, list(map(Volume.converted, volumes, stored, ranges)))
-        return ranges
+                canvas.add_cells(
+                    self._tier_of(sizes), cells, fields := list(map(Volume.converted, volumes, stored, ranges))
+                )
+                found.append(of_chunk(mesh, chunk, rows, fields, are_extensive))
+        return ranges, by_field(found)

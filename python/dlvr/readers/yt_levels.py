@@ -102,6 +102,11 @@ class Mesh(Domain):
         dataset, index, rows = self.dataset, self.dataset.index, [grid.id - grid._id_offset for grid in self.grids]
         self.counts = np.asarray(index.grid_dimensions, np.int64)[rows]
         self.lows, self.highs = (np.array(it.d[rows], float) for it in (index.grid_left_edge, index.grid_right_edge))
+        # yt's datasets all share one such array, which has the first indices of the plotfile that was opened last.
+        starts = (
+            index.grid_start_index[rows][self.levels == 0] if hasattr(index, "level_dds") else np.zeros((1, 3), int)
+        )
+        dataset.domain_offset = starts.min(axis=0)
         if is_misread:
             with open(index.header_filename) as header:
                 header.seek(dataset._header_mesh_start)

@@ -17,7 +17,6 @@ from ..processes import in_processes
 from ..tiers import Tiers
 from ..tree import Tree
 from ..volume import Volume
-from .curved_leaves import ROOT_SIDE
 from .edges import require_edges
 from .finished import further_files, require_finished
 from .leaf_mesh import LeafMesh, require_tier, tree_of
@@ -137,8 +136,8 @@ class Output:
             if strays := [it.name for it in self._fields if not it.is_on_mesh]:
                 raise BadVolume(f"{strays[0]} comes from particles, and so has no cells. dlvr.from_yt makes it voxels.")
             self.is_curved = mesh.geometry != "cartesian"
-            if not self.is_curved and any(it is not None for it in (reading.low, reading.high, reading.edges)):
-                raise BadVolume("a Cartesian mesh is loaded whole, so it takes no --min, --max or --edges")
+            if not self.is_curved and any(it is not None for it in (reading.low, reading.high)):
+                raise BadVolume("a Cartesian mesh is loaded whole, so it takes no --min or --max")
             self._put_on(cubes or (self._cubes_around(header.domain) if self.is_curved else None))
 
     def _put_on(self, cubes: Cubes | None) -> None:
@@ -150,9 +149,11 @@ class Output:
         if cubes:
             self._leaves = curved_leaves(fields, cubes, reading.allow_gaps, reading.edges)
         elif mesh.is_stretched or any(mesh.tier_of(mesh.sizes_at(level)) is None for level in np.unique(mesh.levels)):
-            self._leaves = UnevenLeaves(fields, self._length_units, reading.allow_gaps)
+            self._leaves = UnevenLeaves(fields, self._length_units, reading.allow_gaps, reading.edges)
         else:
-            self._leaves = CartesianLeaves(fields, self._length_units, reading.extensive, reading.allow_gaps)
+            self._leaves = CartesianLeaves(
+                fields, self._length_units, reading.extensive, reading.allow_gaps, reading.edges
+            )
         for each in () if isinstance(self._leaves, CartesianLeaves) else fields:
             require_intensive(each, reading.extensive)
 
@@ -161,7 +162,7 @@ class Output:
         corners = [
             None if it is None else self._mesh.point(it, bare_units) for it in (self._reading.low, self._reading.high)
         ]
-        return cubes_around(self._mesh, domain, self._length_units, ROOT_SIDE, corners)
+        return cubes_around(self._mesh, domain, self._length_units, None, corners, is_root=True)
 
     def share_grid_with(self, headers: Sequence[Header], dataset: Json | None) -> None:
         """A curved grid may grow, within a box that holds all these outputs. That is the dataset's, if it has one."""
@@ -207,7 +208,7 @@ class Output:
     def read(self, tree: Tree, processes: int) -> list[Tiers]:
         """Each field, ready to give its leaves their margins."""
         with _about(self.header.name):
-            fields = self._leaves.read(tree, self.volumes(tree.block), range(len(tree)), processes)
+            fields = self._leaves.read(tree, self.volumes(tree.block), processes)
             if stamp_of(self._output) != self.header.stamp:
                 raise Unreadable("it has changed since the load began. Load it once it is finished, or give --follow.")
         in_processes(Tiers.average, fields, processes)

@@ -5,6 +5,7 @@ The voxels are no larger than the cells there, and have the exact means of the c
 
 from __future__ import annotations
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -15,11 +16,14 @@ from ..processes import in_processes
 from ..tiers import Tiers
 from ..tree import Splitter, Tree
 from ..volume import Volume
-from .leaf_mesh import needed_for
+from .cell_sums import OwnCells
+from .edges import cartesian_rule, require_cartesian_kept, rules_for
 from .pasting import Floats, Indices, Mask, overlaps
+from .proof import Totals, by_field
 from .yt_field import Field
 
 _ROUNDING = 0.01  # Of a voxel. Some codes store their cells' edges in float32.
+_SLIVER = 1e-9
 _LEAVES_A_JOB = 64
 
 
@@ -28,7 +32,8 @@ class UnevenLeaves:
 
     blocks: Sequence[int] = BLOCKS
 
-    def __init__(self, fields: Sequence[Field], length_units: str, allow_gaps: bool) -> None:
+    def __init__(self, fields: Sequence[Field], length_units: str, allow_gaps: bool, edges: str | None) -> None:
+        self._rules = rules_for(edges, [field.is_per_volume for field in fields])
         self._fields, self._allow_gaps = fields, allow_gaps
         self._mesh = mesh = fields[0].mesh
         self.shape: Sequence[int] = mesh.root_sizes.tolist()
@@ -58,20 +63,29 @@ class UnevenLeaves:
 
         return split
 
-    def read(self, tree: Tree, volumes: Sequence[Volume], leaves: range, processes: int) -> list[Tiers]:
+    def read(self, tree: Tree, volumes: Sequence[Volume], processes: int) -> list[Tiers]:
         fields = [Tiers(tree) for _ in volumes]
 
-        def fill(some: Indices) -> list[ValueRange]:
-            ranges = [ValueRange() for _ in fields]
+        def fill(some: Indices) -> tuple[list[ValueRange], list[Totals]]:
+            ranges, totals = [ValueRange() for _ in fields], [Totals() for _ in fields]
             for leaf in some.tolist():
-                for field, volume, found, means in zip(fields, volumes, ranges, self._means(tree, leaf), strict=True):
-                    field.own(leaf)[...] = volume.converted(means, found)
-            return ranges
+                for number, means in enumerate(self._means(tree, leaf)):
+                    fields[number].own(leaf)[...] = volumes[number].converted(means, ranges[number])
+                    totals[number] += Totals.of(means, tree.voxel_volume(tree.tiers[leaf]) / math.prod(tree.shape))
+            return ranges, totals
 
-        needed = np.flatnonzero(needed_for(tree, leaves)[0][: len(tree)])
-        found = in_processes(fill, np.split(needed, range(_LEAVES_A_JOB, len(needed), _LEAVES_A_JOB)), processes)
-        for number, volume in enumerate(volumes):
-            volume.require_kept_by_float32(ValueRange.around(ranges[number] for ranges in found))
+        def add_up(numbers: Indices) -> list[Totals]:
+            box = self._mesh.lows.min(axis=0), self._mesh.highs.max(axis=0)
+            return by_field([[own.of_grid(number, it, *box, False) for it in self._fields] for number in numbers])
+
+        own, grids = OwnCells(self._mesh), np.arange(len(self._edges))
+        jobs = np.split(np.arange(len(tree)), range(_LEAVES_A_JOB, len(tree), _LEAVES_A_JOB))
+        found = in_processes(fill, jobs, processes)
+        cells = by_field(in_processes(add_up, np.array_split(grids, min(processes, len(grids))), processes))
+        for number, voxels in enumerate(by_field([totals for _, totals in found])):
+            volumes[number].require_kept_by_float32(ValueRange.around(ranges[number] for ranges, _ in found))
+            rule = cartesian_rule(self._rules[number], False, self._fields[number].reach)
+            require_cartesian_kept(volumes[number].field, cells[number], voxels, 1, rule)
         return fields
 
     def _means(self, tree: Tree, leaf: int) -> Floats:
@@ -95,4 +109,8 @@ class UnevenLeaves:
         sums, with_data, filled = totals[:count], totals[count:-1], totals[-1]
         if not self._allow_gaps and len(gaps := np.argwhere(filled < 1 - _ROUNDING)):
             raise self._mesh.gap_at(sizes, tree.places[leaf] * tree.block + gaps[0, ::-1])
-        return np.asarray(np.divide(sums, with_data, out=np.full_like(sums, np.nan), where=with_data > 0.5))
+        # Rounded edges leave slivers, which are neither data nor voids.
+        has_data = with_data > np.reshape([_SLIVER if rule else 0.5 for rule in self._rules], (-1, 1, 1, 1))
+        is_diluted = np.reshape([rule == "dilute" for rule in self._rules], (-1, 1, 1, 1))
+        shares = np.where(is_diluted & (with_data < 1 - _SLIVER), 1, with_data)
+        return np.asarray(np.divide(sums, shares, out=np.full_like(sums, np.nan), where=has_data))
