@@ -217,7 +217,7 @@ def star(core=0.004):
     ],
 )
 def test_smoothed_particles_keep_their_mass(run, level):
-    assert mass_of(from_yt(run(), ("io", "density"), level)) == pytest.approx(1, rel=1e-3)
+    assert mass_of(from_yt(run(), DENSITY, level)) == pytest.approx(1, rel=1e-3)
 
 
 def test_a_ball_of_particles_has_its_density_and_its_temperature():

@@ -105,6 +105,14 @@ def test_diluting_changes_only_the_voxels_that_lack_data():
     np.testing.assert_allclose(diluted[9:24, 16, 9:24], 0.5, atol=0.06)
 
 
+def test_points_may_lie_on_the_centre_the_poles_and_both_sides_of_the_seam():
+    points = {"r": np.linspace(0, 0.95, 10), "theta": np.linspace(0, np.pi, 7), "phi": np.linspace(0, 2 * np.pi, 9)}
+    volume = from_spherical(np.ones((10, 7, 9)), **points, axes="xyz")
+    assert np.nansum(whole(volume)) * np.prod(volume.spacing) == pytest.approx(
+        4 / 3 * np.pi * (0.95 * 19 / 18) ** 3, rel=0.01
+    )
+
+
 def test_a_voxel_is_the_same_in_every_piece():
     volume = from_arrays(np.random.default_rng(0).random(VOLUMES.shape), side=20)
     np.testing.assert_array_equal(in_pieces(volume).T, whole(volume))

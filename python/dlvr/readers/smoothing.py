@@ -18,7 +18,7 @@ from .pasting import Floats, Indices, Mask
 _LEAST_REACH = 0.87  # Over half a voxel's diagonal, so that every kernel meets a centre.
 _SMALL = 8  # Kernels that are no more voxels wide are worked out in batches. A wider one's samples keep its integral.
 _MOST_SAMPLES = 24  # Along an axis, for the sum of a wide kernel that a face cuts.
-_SAMPLES_AT_ONCE = 1 << 20
+_SAMPLES_AT_ONCE = 1 << 19
 
 
 def _kernel(x: Floats, y: Floats, z: Floats) -> Any:
@@ -60,7 +60,9 @@ class Kernels:
             weights, (x, y, z) = self._weights(some, voxels + 0.5), voxels - corner[:, None, None]
             flat = (x[:, :, None, None] * shape[1] + y[:, None, :, None]) * shape[2] + z[:, None, None, :]
             for total, own in zip(totals, amounts[:, some] / self._sums[some], strict=True):
-                total += np.bincount(flat.ravel(), (own * weights.T).T.ravel(), total.size).reshape(shape)
+                total += np.bincount(flat.ravel(), (own[:, None, None, None] * weights).ravel(), total.size).reshape(
+                    shape
+                )
         for row in rows[self._widths[rows] > _SMALL].tolist():
             first, stop = np.maximum(self._firsts[row], low), np.minimum(self._stops[row], high)
             weights = self._weights(row, list(map(np.arange, first + 0.5, stop)))

@@ -61,7 +61,11 @@ def _edges_of(name: str, points: Floats, cells: int) -> Floats:
         edges = (padded[:-1] + padded[1:]) / 2
         edges = np.exp(edges) if is_log else edges
         slack = 0.99 * np.diff(edges)[[0, -1]]
-    if name == "theta":
+    if name == "r":
+        edges[0] = max(edges[0], 0)
+    elif name == "phi" and np.ptp(edges) > TURN + _ROUNDING:  # As with points at both 0 and 2 pi.
+        edges[[0, -1]] = points[[0, -1]].mean() + np.array([-math.pi, math.pi])
+    elif name == "theta":
         edges[0] = 0 if edges[0] < slack[0] else edges[0]
         edges[-1] = math.pi if edges[-1] > math.pi - slack[1] else edges[-1]
     elif name == "phi" and np.ptp(edges) > TURN - slack[1]:

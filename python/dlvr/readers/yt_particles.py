@@ -41,6 +41,11 @@ def list_of_particles(field: Field) -> BadVolume:
     )
 
 
+def _kind_of(field: Field) -> str:
+    """That of the particles which a smoothed field comes from."""
+    return str(field.mesh.dataset._sph_ptypes[0] if field.name[0] == "gas" else field.name[0])
+
+
 def _chunks(field: Field, kind: str) -> Iterator[tuple[Any, Floats]]:
     """yt's chunks of all particles of this kind, each with their places as shares of the domain."""
     mesh, whole = field.mesh, field.mesh.dataset.all_data()
@@ -54,7 +59,7 @@ def _chunks(field: Field, kind: str) -> Iterator[tuple[Any, Floats]]:
 
 def _reaches_and_volumes(field: Field, chunk: Any) -> tuple[Floats, Floats]:
     """Of SPH particles, as shares of the domain."""
-    kind, widths = field.name[0], field.mesh.right - field.mesh.left
+    kind, widths = _kind_of(field), field.mesh.right - field.mesh.left
     volumes = chunk[kind, "particle_mass"].astype(float) / chunk[kind, "density"].astype(float)
     reaches = chunk[kind, "smoothing_length"].to_value("code_length")[:, None] / widths
     return reaches, volumes.to_value("code_length**3") / widths.prod()
@@ -69,7 +74,7 @@ class ParticleGrid:
     def __init__(self, field: Field, sizes: Indices, first: Indices, stop: Indices) -> None:
         self._field, self._sizes, self._first, self._stop = field, sizes, first, stop
         self._voxel = 1 / math.prod(sizes.tolist())
-        self._smoothed: dict[tuple[int, ...], Totals] = {}  # By tile.
+        self._weighed: dict[tuple[int, ...], Totals] = {}  # By tile, for a mean.
         if not field.is_of_particles:
             _made_by_yt(field, sizes, first, first + 1)  # Only making a voxel shows whether yt can.
         elif not field.mesh.dataset.field_info[field.name].is_sph_field:
@@ -89,14 +94,15 @@ class ParticleGrid:
     def prove(self, total: float) -> None:
         """`total` is the sum of all voxels. A mean has no sum to keep, so there the weights are proven."""
         field, (kind, _, method) = self._field, self._field.name[1].rpartition("_")
-        if field.is_of_particles:
-            own, voxels = self._own_totals(field.name[0]), sum(self._smoothed.values(), Totals())
-            voxels = Totals(total * self._voxel, voxels.volume) if field.is_per_volume else voxels
-        elif method in _SUMMED and kind in field.mesh.dataset.particle_types:
-            own, voxels = self._own_totals(kind, method), Totals(total * (self._voxel if field.is_per_volume else 1))
-        else:
+        is_summed = method in _SUMMED and kind in field.mesh.dataset.particle_types
+        if not (field.is_of_particles or is_summed):
             return
-        if miss := own.missed_by(voxels, RESAMPLING):
+        own = self._own_totals(_kind_of(field)) if field.is_of_particles else self._own_totals(kind, method)
+        if self._weighed:
+            miss = own.missed_by(sum(self._weighed.values(), Totals()), RESAMPLING)
+        else:
+            miss = own.missed_by(Totals(total * (self._voxel if field.is_per_volume else 1)), RESAMPLING, ["integral"])
+        if miss:
             raise unproven(field.name[1], miss, "If particles lie beyond the domain, give yt.load a bounding_box.")
 
     def _own_totals(self, kind: str, deposit: str = "") -> Totals:
@@ -130,21 +136,26 @@ class ParticleGrid:
         if key in tiles:
             tiles[key] = tiles.pop(key)
         elif field.is_of_particles:
-            kernels, amounts = self._particles
-            sums, shares = kernels.spread(amounts, low, high)
-            self._smoothed[key] = Totals(sums.sum() * self._voxel, shares.sum() * self._voxel)
-            tiles[key] = sums.copy() if field.is_per_volume else sums / np.where(shares > 0, shares, np.nan)
+            tiles[key] = self._smoothed(low, high)
         else:
             tiles[key] = _made_by_yt(field, self._sizes, low, high)
         if len(tiles) > _MOST_TILES_KEPT:
             del tiles[next(iter(tiles))]
         return tiles[key]
 
+    def _smoothed(self, low: Indices, high: Indices) -> Floats:
+        kernels, amounts = self._particles
+        if self._field.is_per_volume:
+            return np.array(kernels.spread(amounts[:1], low, high)[0])
+        sums, shares = kernels.spread(amounts, low, high)
+        self._weighed[tuple(low)] = Totals(sums.sum() * self._voxel, shares.sum() * self._voxel)
+        return np.asarray(sums / np.where(shares > 0, shares, np.nan))
+
     @cached_property
     def _particles(self) -> tuple[Kernels, Floats]:
         """With a row of their values times their volumes, and one of those."""
         field, is_periodic, rows = self._field, self._field.mesh.is_periodic, [np.zeros((0, 8))]
-        for chunk, places in _chunks(field, field.name[0]):
+        for chunk, places in _chunks(field, _kind_of(field)):
             places = np.where(is_periodic, places % 1, places)
             reaches, volumes = _reaches_and_volumes(field, chunk)
             own = np.column_stack([places, reaches, field.in_rows(chunk) * volumes, volumes])
