@@ -21,6 +21,7 @@ from .movies import keyframed, save_movie
 from .readers.assembled import open_files
 from .readers.edges import EDGES
 from .readers.outputs import are_meshes, is_pattern
+from .readers.yt_opening import GEOMETRIES
 
 _EXAMPLES = """examples:
   python3 -m dlvr ingest --dir cluster --dataset cube cube.fits
@@ -47,7 +48,7 @@ _DESCRIPTION_KEYS = (
     "beside",
     "periodic",
 )
-_SETS_OF_AXES = "x", "y", "z", "xy", "xz", "yz", "xyz"
+_SETS_OF_AXES = "x", "y", "z", "xy", "xz", "yz", "xyz", "none"
 _MOVIE_EXAMPLE = """example:
   python3 -m dlvr movie --dir cluster --frames 96 -o tour.mp4 far.png near.png inside.png"""
 
@@ -56,7 +57,7 @@ _READING_KEYS = (
     *("join", "part_count", "ranks", "offsets", "ghost_cells", "spherical", "side", "low", "high", "edges"),
     "max_tier",
 )
-_MESH_KEYS = "follow", "part", "extensive", "allow_gaps"
+_MESH_KEYS = "follow", "part", "extensive", "allow_gaps", "code_units", "gamma", "mu", "geometry"
 
 
 def numbers(text: str) -> list[float]:
@@ -187,6 +188,10 @@ def _add_ingest(commands: Any) -> None:
     add("--threads", type=int, help="meshes: use only so many cores")
     add("--extensive", action=argparse.BooleanOptionalAction, help="meshes: the field grows with a cell's volume")
     add("--allow-gaps", action="store_true", help="meshes: the cells are not meant to fill the domain")
+    add("--code-units", metavar="UNITS", help="meshes: the code's length, mass and time, such as pc,Msun,Myr")
+    add("--gamma", type=finite, help="meshes: the adiabatic index, if the file does not state it")
+    add("--mu", type=finite, help="meshes: the mean molecular weight, likewise")
+    add("--geometry", choices=GEOMETRIES, help="meshes: the geometry, likewise")
     for of_the_program in "--memory-mb", "--link-mbit", "--wait":  # `dlvr ingest` hands its whole command line over.
         add(of_the_program, help=argparse.SUPPRESS)
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")
@@ -242,7 +247,7 @@ def _given(args: argparse.Namespace, *keys: str) -> dict[str, Any]:
 
 def _ingest_meshes(client: Client, args: argparse.Namespace) -> Any:
     options = _given(args, *_DESCRIPTION_KEYS, *_READING_KEYS, *_MESH_KEYS, "first_timestep", "append", "threads")
-    options |= {"extensive": args.extensive, "fill": args.fill or None, "compare_all": args.compare_all}
+    options |= {"extensive": args.extensive, "fill_values": args.fill, "compare_all": args.compare_all}
     if args.units and len(args.array or ()) > 1:
         options["units"] = args.units.split(",")
     atexit.register(gc.freeze)  # Or Python would take a second to free yt's index, object by object.
@@ -264,6 +269,7 @@ def _ingest_arrays(client: Client, args: argparse.Namespace) -> Any:
 
 
 def _ingest(args: argparse.Namespace) -> None:
+    args.periodic = "" if args.periodic == "none" else args.periodic
     args.follow = args.stop_after or args.follow
     is_awaited = args.follow and all(is_pattern(str(path)) for path in args.files)
     is_mesh = not args.spherical and (args.refined or is_awaited or are_meshes(args.files))

@@ -309,7 +309,8 @@ class Client(Reductions):
         none has come for that many seconds. part=(I, N) loads one share of N, and `threads` limits the cores.
 
         `max_tier` limits the depth, and averages finer cells. units (a list for several fields), length_units,
-        periodic, extensive, field_parameters, allow_gaps, edges, and for a curved grid low and high, are as for
+        periodic, extensive, field_parameters, allow_gaps, fill_values, code_units, gamma, mu, geometry,
+        edges, and for a curved grid low and high, are as for
         from_yt. block, beside, field, times, time_units, progress and compare_all are as for upload, and scale and
         offset as for Volume.
         """

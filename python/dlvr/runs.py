@@ -58,7 +58,9 @@ def _reading(arrays: Any, options: dict[str, Any]) -> Reading:
         raise BadVolume(f"give units for each of the {len(arrays)} arrays. An empty one keeps its array's own.")
     if options.keys() & {"scale", "offset"} and units[0]:  # Then they are what the scale leads to.
         options["units"], units = units[0], [None]
-    own = {key.name: options.pop(key.name) for key in fields(Reading)[2:] if key.name in options}
+    own = {
+        key.name: options.pop(key.name) for key in fields(Reading) if key.name in options.keys() - {"arrays", "units"}
+    }
     if strays := options.keys() - {"units", *_DESCRIPTION_KEYS}:
         raise BadVolume(f"the outputs of a simulation code are loaded without {', '.join(sorted(strays))}")
     return Reading(arrays, units, **own)

@@ -303,7 +303,10 @@ def test_a_stretched_spherical_grid():
     edges = [np.geomspace(1, 9, 4), np.arccos(np.linspace(1, -1, 5)), np.linspace(0, 2 * np.pi, 6)]
     place = {"bbox": np.array([each[[0, -1]] for each in edges]), "cell_widths": list(map(np.diff, edges))}
     dataset = yt.load_uniform_grid({"f": RAMP.T}, (3, 4, 5), geometry="spherical", **place)
-    check_means(from_yt(dataset, ("stream", "f"), side=25), lambda places: values_at(places, edges, 1.0 * RAMP.T))
+    check_means(
+        from_yt(dataset, ("stream", "f"), side=25, extensive=False),
+        lambda places: values_at(places, edges, 1.0 * RAMP.T),
+    )
 
 
 @pytest.mark.parametrize("side", [67.77, 142.857, 0.1, 147.6])

@@ -320,11 +320,15 @@ def test_the_periodic_axes_are_those_that_the_box_spans():
     assert "periodic" not in dataset_of(from_yt(run, DENSITY, periodic=""))
 
 
-def test_athena_is_periodic_only_if_the_user_says_so(tmp_path):
-    faces = [np.linspace(-1, 1, 9)] * 3
+def test_athena_is_periodic_or_open_only_as_the_user_says(tmp_path):
+    faces, corner = [np.linspace(-1, 1, 9)] * 3, {"center": [-0.875] * 3}
     run = athena(tmp_path / "a.athdf", faces, {"rho": CUBE})
-    assert "periodic" not in dataset_of(from_yt(run, DENSITY))
-    radii = in_pieces(from_yt(run, ("index", "radius"), field_parameters={"center": [-0.875] * 3}))
+    with pytest.warns(UserWarning, match="does not state its boundaries.*--periodic none"):
+        from_yt(run, DENSITY)
+    with pytest.raises(BadVolume, match=r"whether those wrap.*--periodic"):
+        from_yt(run, ("index", "radius"), field_parameters=corner)
+    assert in_pieces(from_yt(run, ("index", "radius"), field_parameters=corner, periodic="x"))[-1, 0, 0] == 0.25
+    radii = in_pieces(from_yt(run, ("index", "radius"), field_parameters=corner, periodic=""))
     assert radii[-1, 0, 0] == 1.75
     assert np.isnan(in_pieces(from_yt(run, ("gas", "density_gradient_x")))[[0, -1]]).all()
     run = athena(tmp_path / "b.athdf", faces, {"rho": CUBE}, parameters={"periodicity": (True, True, False)})

@@ -78,7 +78,7 @@ def test_leaves_of_a_large_tree_go_straight_to_the_holders(cluster):
 def test_one_command_loads_several_fields_of_a_run(cluster, client, tmp_path, route):
     files = [output(tmp_path, time) for time in (2, 0, 1)]
     status, said = getattr(Routes(cluster), f"run_{route}")(
-        route, "--array", "density", "--array", "temperature", *files
+        route, "--array", "density", "--array", "temperature", "--code-units", "cm,g,s", *files
     )
     assert status == 0 and "3.0 of 3 outputs" in said, said
     density, heat = client.dataset(f"{route}_density"), client.dataset(f"{route}_temperature")
@@ -89,6 +89,27 @@ def test_one_command_loads_several_fields_of_a_run(cluster, client, tmp_path, ro
     assert [mean(cluster, density["name"], time) for time in range(3)] == pytest.approx([2, 3, 4])
     assert mean(cluster, heat["name"], 2) == pytest.approx(7)
     assert len({saved(cluster, heat["name"], time)[0].split for time in range(3)}) == 3
+
+
+@pytest.mark.parametrize("route", ["native", "python"])
+def test_the_command_takes_the_facts_that_a_file_lacks(cluster, client, tmp_path, route):
+    stored = {"dens": 2, "Etot": 3, "mom1": 0, "mom2": 0, "mom3": 0}
+    fields = {name: lambda x, y, z, it=value: np.where(x < 0, it, -9) for name, value in stored.items()}
+    path = athdf(tmp_path / "a.athdf", Blocks((16, 8, 8), [], None), fields)
+    run, name = getattr(Routes(cluster), f"run_{route}"), f"facts-{route}"
+    options = [name, "--array", "temperature", "--fill", "-9", path]
+    for option, value in ("--gamma", 4 / 3), ("--mu", 2), ("--code-units", "km,g,s"):
+        status, said = run(*options)
+        assert status == 2 and option in said and name not in [it["name"] for it in client.datasets()]
+        options += [option, value]
+    status, said = run(*options, "--geometry", "cartesian", "--periodic", "none")
+    assert status == 0 and "periodic" not in said and "periodic" not in client.dataset(name), said
+    found = client.statistics(name)
+    assert [found.min, found.max] == pytest.approx([121.2] * 2, rel=1e-3)
+    np.save(plain := tmp_path / "plain.npy", np.ones((8, 8, 8)))
+    assert run(f"open-{route}", "--periodic", "none", plain)[0] == 0 and "periodic" not in client.dataset(
+        f"open-{route}"
+    )
 
 
 def test_the_program_recognises_a_mesh_by_itself(cluster, client, tmp_path):

@@ -33,7 +33,7 @@ from .nrrd_grids import read_nrrd
 from .reopening import FileArray
 from .vtk_grids import read_legacy_vtk
 from .vtk_pieces import read_xml_vtk
-from .yt_opening import one_dataset
+from .yt_opening import kind_of
 
 # Gives a file's arrays by name.
 _Reader = Callable[[Path], Mapping[str, Sliceable | Described]]
@@ -89,7 +89,7 @@ def is_mesh(path: Path) -> bool:
 
         yt.mylog.disabled = True
         try:
-            return one_dataset(path) is not None
+            return kind_of(str(path)) is not None
         finally:
             yt.mylog.disabled = False
     except Exception:  # Each library has errors of its own.

@@ -2,16 +2,14 @@
 
 from __future__ import annotations
 
-import re
 from typing import TYPE_CHECKING, Any
 
 from ..errors import BadVolume
+from .yt_units import is_comoving
 
 if TYPE_CHECKING:
     from .yt_field import Field
 
-# yt's units that grow with the box: the code's own, the expansion factor, and a length with "cm" after its name.
-_EXPANDING = re.compile(r"code_\w+|unitary|a|\w*(m|pc|AU|au)cm")
 _AS_OPTIONS = " The command calls those --units and --length-units."
 
 
@@ -20,7 +18,7 @@ def _unit(field: Field, name: Any) -> Any:
 
 
 def _is_comoving(field: Field, units: Any) -> bool:
-    return any(_EXPANDING.fullmatch(str(symbol)) for symbol in _unit(field, units).expr.free_symbols)
+    return is_comoving(_unit(field, units))
 
 
 def _comoving_options(field: Field) -> str:

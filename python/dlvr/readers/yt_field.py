@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import re
 import threading
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
@@ -11,13 +12,14 @@ from typing import Any
 import numpy as np
 from unyt.dimensions import length, mass, time
 from yt.data_objects.construction_data_containers import YTSmoothedCoveringGrid
-from yt.fields.field_detector import FieldDetector
 from yt.fields.field_exceptions import NeedsParameter
 from yt.utilities.exceptions import YTFieldNotFound
 
 from ..errors import BadVolume
 from .pasting import Floats, Indices
+from .yt_inputs import inputs_of
 from .yt_levels import Mesh
+from .yt_offsets import View, wrap_offsets
 
 _MOST_KEPT_BYTES = 1 << 30
 
@@ -27,40 +29,9 @@ _AMOUNTS = {length**3} | {
 }
 _VOLUMES = {("index", "cell_volume"), ("index", "volume")}
 _WIDTHS = {("index", "dx"), ("index", "dy"), ("index", "dz")}
-# All that yt works out from a cell's offset from the centre comes from these, or from the spins, which it never wraps.
-_OFFSETS = [
-    ("index", "radius"),
-    *(("index", f"spherical_{name}") for name in ("radius", "theta", "phi")),
-    *(("index", f"cylindrical_{name}") for name in ("radius", "theta", "z")),
-]
-_SPINS = [("gas", f"specific_angular_momentum_{axis}") for axis in "xyz"]
+# A stored field without units may be an amount in a cell if it is named like one, or has only whole numbers.
+_NAME_OF_AMOUNT = re.compile(r"(?i)(.*[\W_])?(counts?|n_?part\w*|per_cell|mass|vol|volume)\s*|(num|count)(_|ber_of).*")
 _BY_HAND = "Upload the fields that it comes from, work it out from their client.voxels(), and upload that array."
-
-
-class _View:
-    """One of yt's objects with some attributes replaced. The user's own is never changed."""
-
-    def __init__(self, seen: Any, **replaced: Any) -> None:
-        vars(self).update(replaced, _seen=seen)
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._seen, name)
-
-    def __getitem__(self, field: Any) -> Any:
-        return self._seen[field]
-
-
-class _NearestImages(_View):
-    """Cells that seem to lie at their nearest to the centre, along the periodic axes."""
-
-    def __getitem__(self, field: Any) -> Any:
-        values = self._seen[field]
-        for axis in np.flatnonzero(self.is_periodic):
-            if field in (("index", "xyz"[axis]), ("gas", "xyz"[axis])):
-                period = self.ds.domain_width[axis]
-                turns = ((values - self.get_field_parameter("center")[axis]) / period).to_value("")
-                return values - np.rint(turns) * period
-        return values
 
 
 class _KeptGrids:
@@ -88,18 +59,12 @@ class _KeptGrids:
 _kept = _KeptGrids()
 
 
-def _inputs_of(dataset: Any, name: Any) -> dict[Any, Any]:
-    """yt's description of a field, and of all that it comes from, by their names."""
-    detector = FieldDetector(ds=dataset)
-    detector._num_ghost_zones = detector.nd  # Or a gradient's inputs would go to another detector, unseen.
-    detector[name]
-    return {used: dataset.field_info[used] for used in (name, *detector) if used in dataset.field_info}
-
-
 class Field:
     """One that needs neighbours, such as a gradient, is NaN where those lie beyond a face that is not periodic."""
 
-    def __init__(self, mesh: Mesh, name: Any, units: str | None, parameters: Mapping[str, Any]) -> None:
+    def __init__(
+        self, mesh: Mesh, name: Any, units: str | None, parameters: Mapping[str, Any], fill_values: Sequence[float] = ()
+    ) -> None:
         self.mesh, dataset = mesh, mesh.dataset
         whole = mesh.region(mesh.left, mesh.right, dict(parameters))
         self.parameters = {**parameters, "center": whole.center}  # Left to itself, yt gives each piece its own centre.
@@ -110,28 +75,30 @@ class Field:
         info = dataset.field_info[self.name]
         self.is_of_particles = info.sampling_type == "particle"
         self.is_on_mesh = mesh.has_cells and self.name[0] != "deposit"
-        self._inputs = _inputs_of(dataset, self.name)
+        self._inputs = inputs_of(mesh, self.name)
+        self._stored_inputs = [name for name in self._inputs if name in dataset.field_list]
         needs = [need for used in self._inputs.values() for need in used.validators]
         self.reach = max((getattr(need, "ghost_zones", 0) for need in needs), default=0)  # In neighbours on each side.
         if mesh.misplaces_cells and (self.reach or any(fluid == "index" for fluid, _ in self._inputs)):
-            raise BadVolume(f"{self.name} depends on where the cells lie, which yt gets wrong. Use yt 4.4, or a newer.")
+            cure = _BY_HAND if dataset.dataset_type == "chombo_hdf5" else "Use yt 4.4, or a newer."
+            raise BadVolume(f"{self.name} depends on where the cells lie, which yt gets wrong. {cure}")
         self._own_units = dataset.quan(1, info.output_units).units
         self.units = (
             dataset.quan(1, self._own_units).to(units).units if units else mesh.units.of_values(self._own_units)
         )
+        if units:
+            mesh.units.require_reachable(units)
+        with np.errstate(over="ignore"):  # The file may have rounded them.
+            self._fill_values = [*fill_values, *np.array(fill_values, np.float32).tolist()]
+        if self._fill_values and (self.reach or not self.is_on_mesh):
+            raise BadVolume(f"{self.name} mixes several cells or particles, so it takes no --fill. {_BY_HAND}")
         self._key = object()
         self.is_stored = dataset.field_info.field_aliases.get(self.name, self.name) in dataset.field_list
 
-        # yt wraps an offset from the centre as if every domain began at 0.
-        is_wrapped_rightly = (
-            np.array_equal(dataset.periodicity, mesh.is_periodic) and not mesh.left[mesh.is_periodic].any()
-        )
-        is_mended = mesh.geometry == "cartesian" and not is_wrapped_rightly
-        self._mended_offsets = [name for name in _OFFSETS if is_mended and name in self._inputs]
-        self._mended_offsets += [name for name in _SPINS if mesh.is_periodic.any() and name in self._inputs]
+        self.parameters |= wrap_offsets(mesh, self.name, self._inputs, whole.center)
         is_padded_by_yt = not mesh.grids or (dataset.dimensionality < 3 and all(dataset.periodicity))
-        self._is_padded_here = bool(self.reach) and mesh.geometry == "cartesian" and not is_padded_by_yt
-        if self.reach and self.is_on_mesh and mesh.geometry == "cartesian":
+        self._is_padded_here = bool(self.reach) and not is_padded_by_yt
+        if self.reach and self.is_on_mesh:
             self._require_neighbours()
 
     @property
@@ -140,9 +107,19 @@ class Field:
         if not _VOLUMES.isdisjoint(self._inputs) or (self._inputs.keys() >= _WIDTHS and not self.reach):
             return True if self.is_amount else None
         # A stored mass may be a cell's, or a molecule's.
-        stored = (info for name, info in self._inputs.items() if name in self.mesh.dataset.field_list)
-        amounts = [info for info in stored if self.mesh.dataset.quan(1, info.units).units.dimensions in _AMOUNTS]
-        return None if amounts else False
+        return None if any(map(self._may_be_amount, self._stored_inputs)) else False
+
+    def _may_be_amount(self, stored: Any) -> bool:
+        units = self.mesh.dataset.quan(1, self._inputs[stored].units).units
+        if not (units.is_dimensionless and self.is_on_mesh):
+            return units.dimensions in _AMOUNTS
+        if _NAME_OF_AMOUNT.fullmatch(stored[1]):
+            return True
+        if not (self.is_stored and self.mesh.grids):
+            return False
+        values = np.unique(np.concatenate([self.in_grid(number) for number in (0, len(self.mesh.grids) - 1)], None))
+        values = values[np.isfinite(values)]
+        return bool(len(values) > 2 and values[0] >= 0 and values[-1] < 2**24 and np.all(values == np.rint(values)))
 
     @property
     def is_amount(self) -> bool:
@@ -178,8 +155,6 @@ class Field:
             problem = "yt gets them wrong unless the domain's cells are numbered from 0"
         elif not np.array_equal(mesh.root_sizes, mesh.dataset.domain_dimensions):
             problem = "yt has miscounted this domain's cells"
-        elif self._mended_offsets and not self._is_padded_here:
-            problem = "yt gets their offsets from the centre wrong in this periodic box"
         if problem:
             raise BadVolume(f"{self.name} needs each cell's neighbours, and {problem}. {_BY_HAND}")
 
@@ -199,7 +174,7 @@ class Field:
                 values = self._of(grid)
         if values.shape != tuple(grid.ActiveDimensions):
             raise self._no_scalar()
-        if reach and mesh.geometry == "cartesian":
+        if reach:
             cells = np.ix_(*map(np.arange, mesh.firsts[number], mesh.stops[number]))
             return self._known(values, cells, mesh.sizes_at(grid.Level))
         return values
@@ -228,29 +203,16 @@ class Field:
         return [name for name, info in self._inputs.items() if info.sampling_type == "particle"]
 
     def _of(self, cells: Any) -> Floats:
-        dataset = self.mesh.dataset
-        at_zero = _View(
-            dataset, periodicity=tuple(self.mesh.is_periodic), domain_left_edge=0 * dataset.domain_left_edge
-        )
-        for name in self._mended_offsets:
-            info = self._inputs[name]
-            if name in _SPINS:
-                view: _View = _NearestImages(cells, is_periodic=self.mesh.is_periodic)
-            elif name == ("index", "radius"):  # It is right wherever the domain begins.
-                view = _View(cells, ds=_View(dataset, periodicity=at_zero.periodicity))
-            else:
-                view = _View(cells, ds=at_zero)
-            offsets = info._function(info, view)
-            cells.field_data[name] = (
-                offsets.to(info.units) if hasattr(offsets, "units") else dataset.arr(offsets, info.units)
-            )
         try:
-            return np.asarray(cells[self.name].astype(np.float64).to_value(self.units))
+            values = np.asarray(cells[self.name].astype(np.float64).to_value(self.units))
         except NeedsParameter as error:
             raise BadVolume(f"it needs {error.missing_parameters} among from_yt's field_parameters") from error
+        for stored in self._stored_inputs if self._fill_values else ():
+            values = np.where(np.isin(cells[stored].d, self._fill_values), np.nan, values)
+        return values
 
     def _known(self, values: Floats, cells: Any, sizes: Indices) -> Floats:
-        for axis in np.flatnonzero(self.mesh.is_resolved & ~self.mesh.is_periodic) if self.reach else ():
+        for axis in np.flatnonzero(self.mesh.has_ends) if self.reach else ():
             values = np.where((cells[axis] < self.reach) | (cells[axis] >= sizes[axis] - self.reach), np.nan, values)
         return values
 
@@ -277,6 +239,7 @@ def in_whole_grids(fields: Sequence[Field], numbers: Indices) -> tuple[Indices, 
         if values.shape != (np.prod(mesh.stops[numbers] - mesh.firsts[numbers], axis=1).sum(),):
             raise field._no_scalar()
         found.append(values)
+    cells.clear_data()  # It is part of a cycle, and would keep them until the next collection.
     return numbers, found
 
 
@@ -307,7 +270,7 @@ class _PaddedGrid(YTSmoothedCoveringGrid):  # type: ignore[misc]
 
     def _setup_data_source(self, level_state: Any = None) -> None:
         super()._setup_data_source(level_state)
-        (level_state.data_source if level_state else self._data_source).ds = _View(self.ds, periodicity=(True,) * 3)
+        (level_state.data_source if level_state else self._data_source).ds = View(self.ds, periodicity=(True,) * 3)
 
     def _minimal_box(self, dds: Any) -> Any:
         """At level 0 yt rounds the corner down, which can shift the grid by a cell, and so across a face."""
@@ -319,7 +282,7 @@ class _PaddedGrid(YTSmoothedCoveringGrid):  # type: ignore[misc]
         """Keeps the far side of the domain out of the ghost zones that are interpolated from a coarser level."""
         sizes = self._mesh.sizes_at(level_state.current_level)
         for values in level_state.fields:
-            for axis in np.flatnonzero(self._mesh.is_resolved & ~self._mesh.is_periodic):
+            for axis in np.flatnonzero(self._mesh.has_ends):
                 cells = level_state.global_startindex[axis] + np.arange(values.shape[axis])
                 values.swapaxes(0, axis)[(cells < 0) | (cells >= sizes[axis])] = np.nan
         super()._update_level_state(level_state)

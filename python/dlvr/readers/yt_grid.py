@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import numbers
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -21,7 +21,7 @@ from .proof import Totals
 from .yt_comoving import cure_of_expansion, require_one_frame
 from .yt_curved import curved_voxels, require_intensive
 from .yt_levels import Mesh
-from .yt_opening import one_dataset
+from .yt_opening import Facts, one_dataset
 from .yt_particles import ParticleGrid, list_of_particles
 
 if TYPE_CHECKING:
@@ -141,21 +141,28 @@ def _require_one_field(field: Any) -> None:
 
 
 def field_of(
-    mesh: Mesh, name: Any, units: str | None, length_units: str | None, parameters: Mapping[str, Any]
+    mesh: Mesh,
+    name: Any,
+    units: str | None,
+    length_units: str | None,
+    parameters: Mapping[str, Any],
+    fill_values: Sequence[float] = (),
 ) -> Field:
     from unyt.exceptions import UnitConversionError, UnitParseError
 
     from .yt_field import Field
 
     try:
-        field = Field(mesh, name, units, parameters)
+        field = Field(mesh, name, units, parameters, fill_values)
         mesh.in_length_units(1, length_units or mesh.units.length)
     except (UnitConversionError, UnitParseError) as error:
         raise BadVolume(f"{name} cannot be given those units: {error}") from error
+    mesh.units.require_reachable(length_units or mesh.units.length)
     if mesh.is_cosmological:
         require_one_frame(field, units, length_units)
     if field.is_of_particles and mesh.has_cells:
         raise list_of_particles(field)
+    mesh.warn_of_unknown_faces()
     return field
 
 
@@ -163,7 +170,7 @@ def label(found: Described, field: Field) -> None:
     """Gives it the field's name, units and time."""
     mesh = field.mesh
     found.units, found.time, found.time_units = str(field.units), mesh.time, mesh.units.time
-    fluid, found.field = field.name
+    fluid, found.field = field.name[0], field.name[1].strip()
     found.group = "gas" if mesh.dataset.field_info.field_aliases.get(("gas", found.field)) == field.name else fluid
 
 
@@ -183,14 +190,22 @@ def from_yt(
     field_parameters: Mapping[str, Any] | None = None,
     allow_gaps: bool = False,
     sparse: bool = False,
+    fill_values: Sequence[float] = (),
+    code_units: Any = None,
+    gamma: float | None = None,
+    mu: float | None = None,
+    geometry: str | None = None,
 ) -> Volume:
     """A field of a yt dataset, or of a file that yt opens, with its place, time and periodic axes, in physical units.
 
     The voxels are the cells of one `level`, by default the finest. Coarser cells are repeated and finer ones averaged,
     but a field that is `extensive`, as mass is, keeps its sum. For particles, `level` gives 2**level voxels a side.
     `low` and `high` keep the voxels that meet that box. Bare numbers are in `length_units`, or else in code_length.
-    `periodic` names the axes that wrap, where yt does not know them. `field_parameters` are yt's, such as center (by
-    default the domain's), normal and bulk_velocity.
+    `field_parameters` are yt's, such as center (by default the domain's), normal and bulk_velocity. A cell that stores
+    one of the `fill_values` has no data.
+
+    `periodic`, `code_units` (such as "pc,Msun,Myr"), `gamma`, `mu` and `geometry` say what the file does not. A dataset
+    of yt's keeps the gamma and mu that it is given.
 
     A spherical or cylindrical one is resampled as by from_spherical(), so it takes a `side` for a `level`.
     Where cells with data cover a voxel only in part, `edges` may keep the integral ("dilute") or the values ("fill").
@@ -201,12 +216,12 @@ def from_yt(
     require_edges(edges)
     if level is not None and not (isinstance(level, numbers.Integral) and 0 <= level <= _DEEPEST_LEVEL):
         raise BadVolume(f"the level is a whole number from 0 to {_DEEPEST_LEVEL}, not {level!r}")
-    mesh = Mesh(one_dataset(dataset), periodic)
+    mesh = Mesh(one_dataset(dataset, Facts(code_units=code_units, gamma=gamma, mu=mu, geometry=geometry)), periodic)
     if mesh.geometry == "cartesian" and mesh.is_stretched:
         raise BadVolume("its grid is stretched, and from_yt takes only equal cells. Load it with client.ingest.")
     if level if mesh.geometry != "cartesian" else side is not None:
         raise BadVolume("a spherical or cylindrical dataset takes a side, and any other a level")
-    source = field_of(mesh, field, units, length_units, field_parameters or {})
+    source = field_of(mesh, field, units, length_units, field_parameters or {}, fill_values)
     corners = [None if it is None else mesh.point(it, length_units or "code_length") for it in (low, high)]
 
     if mesh.geometry != "cartesian":

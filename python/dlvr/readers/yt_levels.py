@@ -79,18 +79,28 @@ class Mesh(Domain):
         """Of the domain, as its coordinates measure it."""
         shares = np.prod((self.highs - self.lows) / (self.right - self.left), axis=1, where=self.is_resolved)
         for number in np.flatnonzero(self.is_partly_covered):
-            shares[number] *= self.is_leaf(number).mean()
+            x, y, z = np.ix_(*(np.diff(self.edges_of(number, axis)) for axis in range(3)))
+            shares[number] *= np.average(self.is_leaf(number), weights=x * y * z)
         return float(shares.sum())
 
     @cached_property
     def _covered(self) -> tuple[Indices, Indices]:
         """The boxes of cells that finer grids cover, by grid, and before them where each grid's begin."""
-        if self.is_stretched:  # Such meshes have only leaves.
-            return np.zeros(len(self.grids) + 1, np.int64), np.zeros((0, 2, 3), np.int64)
-        sizes = np.array(self._sizes)[self.levels]
-        grids, finer = covering(self.levels, self.firsts / sizes, self.stops / sizes, self.counts)
-        ends = [it[finer] // (sizes[finer] // sizes[grids]) - self.firsts[grids] for it in (self.firsts, self.stops)]
-        return np.searchsorted(grids, np.arange(len(self.grids) + 1)), np.maximum(np.stack(ends, axis=1), 0)
+        if self.is_stretched:
+            lows, highs = ((it - self.left) / (self.right - self.left) for it in (self.lows, self.highs))
+            grids, finer = covering(self.levels, lows, highs, self.counts)
+            boxes = np.zeros((len(grids), 2, 3), np.int64)
+            for row, axis in np.ndindex(len(grids), 3):
+                edges, span = self.edges_of(grids[row], axis), [it[finer[row], axis] for it in (self.lows, self.highs)]
+                boxes[row, :, axis] = np.searchsorted((edges[:-1] + edges[1:]) / 2, span)
+        else:
+            sizes = np.array(self._sizes)[self.levels]
+            grids, finer = covering(self.levels, self.firsts / sizes, self.stops / sizes, self.counts)
+            ends = [
+                it[finer] // (sizes[finer] // sizes[grids]) - self.firsts[grids] for it in (self.firsts, self.stops)
+            ]
+            boxes = np.maximum(np.stack(ends, axis=1), 0)
+        return np.searchsorted(grids, np.arange(len(self.grids) + 1)), boxes
 
     def gap_at(self, sizes: Indices, voxel: Indices) -> BadVolume:
         return BadVolume(
@@ -114,9 +124,6 @@ class Mesh(Domain):
             firsts = index.grid_start_index[rows, :2] - dataset.domain_offset[:2] * (steps[0] / steps)[self.levels]
             self.lows[:, :2] = self.left[:2] + firsts * steps[self.levels]
             self.highs[:, :2] = self.lows[:, :2] + self.counts[:, :2] * steps[self.levels]
-        if dataset.dataset_type == "flash_hdf5" and self.geometry != "cartesian":  # yt widens a wedge to a full turn.
-            phi = dataset.coordinates.axis_id["phi" if self.geometry == "spherical" else "theta"]
-            self.right = np.where(np.arange(3) == phi, self.highs.max(axis=0), self.right)
         self.lows[:, ~self.is_resolved] = self.left[~self.is_resolved]
         self.highs[:, ~self.is_resolved] = self.right[~self.is_resolved]
 

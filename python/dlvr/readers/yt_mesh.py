@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import warnings
 from typing import Any
 
 import numpy as np
@@ -9,17 +10,22 @@ import numpy as np
 from ..errors import BadVolume
 from ..quantities import in_units, units_of
 from .pasting import Floats
+from .yt_corrections import geometry_name
+from .yt_frontends import axes_named, frontend_of
+from .yt_units import Units
 
 _PERIODIC = "", "x", "y", "z", "xy", "xz", "yz", "xyz"
-# yt reads no boundary conditions from these codes' files, and calls every run periodic.
-_PRESUMED_PERIODIC = {"AthenaDataset", "AthenaPPDataset", "EnzoEDataset", "GadgetDataset"}
-# These codes' files have no scales. yt notes that, but forgets it again if the grid is spherical.
-_WITHOUT_SCALES = {"athena", "athena_pp"}
+ASK_FOR_PERIODIC = 'Name the axes that are periodic, as in --periodic xyz or --periodic none (periodic="xyz" or "").'
 
 
 def _geometry_of(dataset: Any) -> str:
     """Raises BadVolume unless its cells are boxes, or lie in spherical or cylindrical grids."""
-    geometry = str(getattr(dataset.geometry, "value", dataset.geometry))
+    if not (frontend_of(dataset).has_geometry(dataset) or "geometry" in getattr(dataset, "facts_given", ())):
+        raise BadVolume(
+            "it is not known to state its geometry. Give --geometry (geometry=): cartesian, cylindrical (r, z, phi), "
+            "polar (r, phi, z) or spherical."
+        )
+    geometry = geometry_name(dataset)
     grids = getattr(dataset.index, "grids", [])[:1]
     if (order := "".join(dataset.coordinates.axis_order)) != "xyz" and sorted(order) == list("xyz"):
         raise BadVolume(f"its axes are in the order {order}. Upload a covering grid's array, with axes={order!r}.")
@@ -43,38 +49,14 @@ def no_equal_cells(problem: str) -> BadVolume:
     )
 
 
-def _periodic_axes(dataset: Any, is_cosmological: bool) -> str:
-    if dataset.dataset_type == "ramses" and not dataset._force_periodicity:
-        # yt presumes these periodic too. But RAMSES adds a coarse cell beyond each face that is not.
-        coarse_cells = dataset.index.domains[0].amr_header["nx"]
-        return "".join(axis for axis, count in zip("xyz", coarse_cells, strict=True) if count == 1)
-    is_presumed = not _PRESUMED_PERIODIC.isdisjoint(kind.__name__ for kind in type(dataset).__mro__)
-    is_stated = dataset._force_periodicity or "periodicity" in getattr(dataset, "specified_parameters", {})
-    if is_presumed and not (is_stated or is_cosmological):
+def _periodic_axes(dataset: Any, is_cosmological: bool) -> str | None:
+    """None if nobody has stated them."""
+    if dataset._force_periodicity or "periodicity" in getattr(dataset, "specified_parameters", {}):
+        return axes_named(dataset.periodicity)
+    if getattr(dataset, "_domain_override", False):  # The user has chosen a box of particles.
         return ""
-    return "".join(axis for axis, wraps in zip("xyz", dataset.periodicity, strict=False) if wraps)
-
-
-class Units:
-    """One system for lengths, times and values: the dataset's, but cgs in place of code units of a known size."""
-
-    def __init__(self, dataset: Any) -> None:
-        self._dataset = dataset
-        self._system = dataset.unit_system
-        has_no_scales = dataset.dataset_type in _WITHOUT_SCALES or getattr(dataset, "no_cgs_equiv_length", False)
-        if has_no_scales and not dataset.units_override:
-            self._system = "code"
-        elif str(self._system["length"]) == "code_length":
-            self._system = "cgs"
-        self.length, self.time = (str(dataset.quan(1, it).in_base(self._system).units) for it in ("cm", "s"))
-
-    def of_values(self, own: Any) -> Any:
-        """A field keeps its own units, unless they are the code's or imply another unit of length."""
-        from unyt.dimensions import length
-
-        converted = self._dataset.quan(1, own).in_base(self._system)
-        has_other_length = own.dimensions.has(length) and not np.isclose(converted.d, 1, rtol=1e-12, atol=0)
-        return converted.units if has_other_length or "code_" in str(own) else own
+    stated = frontend_of(dataset).periodic(dataset)
+    return "xyz" if stated is None and is_cosmological else stated
 
 
 class Domain:
@@ -93,13 +75,28 @@ class Domain:
         self.is_resolved = np.arange(3) < dataset.dimensionality  # Along the others the run has no cells of its own.
         self.is_cosmological = bool(getattr(dataset, "cosmological_simulation", False))
         named = _periodic_axes(dataset, self.is_cosmological) if periodic is None else periodic
-        self.is_periodic = self.is_resolved & [axis in named and self.geometry == "cartesian" for axis in "xyz"]
+        may_wrap = self.is_resolved & (self.geometry == "cartesian")
+        self.is_periodic = may_wrap & [axis in (named or "") for axis in "xyz"]
+        self.has_unknown_faces = may_wrap & (named is None)  # They may be periodic, and are loaded as open.
+        self.has_ends = self.is_resolved & ~self.is_periodic  # Beyond which there are no cells.
+        if self.geometry != "cartesian":
+            azimuth = dataset.coordinates.axis_id["phi" if self.geometry == "spherical" else "theta"]
+            self.has_ends[azimuth] &= not np.isclose(self.right[azimuth] - self.left[azimuth], 2 * np.pi)
         self.units = Units(dataset)
-        self.time = float(dataset.current_time.to(self.units.time))
+        self.time = self.units.now
+
+    def warn_of_unknown_faces(self) -> None:
+        if self.has_unknown_faces.any():
+            warnings.warn(
+                f"the file does not state its boundaries, so spheres will stop at the box's faces. {ASK_FOR_PERIODIC}",
+                stacklevel=1,
+            )
 
     def point(self, given: Any, bare_units: str) -> Floats:
         if np.shape(given) != (3,):
             raise BadVolume("low and high are three lengths each: x, y, z")
+        for length in given:
+            self.units.require_reachable(units_of(length) or bare_units)
         lengths = (
             self.dataset.quan(float(in_units(x, units_of(x), "a corner")), units_of(x) or bare_units) for x in given
         )

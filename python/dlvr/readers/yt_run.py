@@ -27,8 +27,8 @@ from .yt_comoving import cure_of_expansion
 from .yt_curved import cubes_around, curved_leaves, require_intensive
 from .yt_grid import field_of, label
 from .yt_levels import Mesh
-from .yt_mesh import Units
-from .yt_opening import one_dataset
+from .yt_opening import Facts, one_dataset
+from .yt_units import Units
 
 if TYPE_CHECKING:
     from ..frame import Json
@@ -39,7 +39,7 @@ _ROUNDING = 1e-9
 
 
 @dataclass
-class Reading:
+class Reading(Facts):
     """The options of Client.ingest that say how outputs are read."""
 
     arrays: Sequence[Any]
@@ -51,6 +51,7 @@ class Reading:
     field_parameters: Mapping[str, Any] = field(default_factory=dict)
     allow_gaps: bool = False
     sparse: bool = False
+    fill_values: Sequence[float] = ()
     edges: str | None = None
     low: Any = None
     high: Any = None
@@ -58,6 +59,7 @@ class Reading:
     offset: float | None = None
 
     def __post_init__(self) -> None:
+        super().__post_init__()
         require_tier(self.max_tier)
         require_edges(self.edges)
 
@@ -91,24 +93,32 @@ class Header:
     @classmethod
     def of(cls, output: Any, reading: Reading) -> Header:
         with _about(str(output)):
-            stamp, dataset = stamp_of(output), one_dataset(output)
+            stamp, dataset = stamp_of(output), one_dataset(output, reading)
             require_finished([] if reading.sparse else files_of(output))
             units = Units(dataset)
             domain = np.array(
                 [it.to_value("code_length") for it in (dataset.domain_left_edge, dataset.domain_right_edge)]
             )
             length = float(dataset.quan(1, "code_length").to(reading.length_units or units.length))
-            time = float(dataset.current_time.to(units.time))
-            return cls(str(output), time, domain, length, dataset.domain_dimensions.tolist(), stamp)
+            return cls(str(output), units.now, domain, length, dataset.domain_dimensions.tolist(), stamp)
 
 
 def _field_named(mesh: Mesh, array: Any) -> Any:
     """A bare name is the gas's field, if it has one. FLUID/NAME stands for yt's pair."""
+    from .yt_inputs import inputs_of
+
     known = mesh.dataset.derived_field_list
     if not isinstance(array, str):
         return array
-    pairs = ("gas", array), tuple(array.split("/", 1)), *(pair for pair in known if pair[1] == array)
+    pairs = ("gas", array), tuple(array.split("/", 1)), *(pair for pair in known if pair[1].strip() == array)
+    pairs += tuple(pair for pair in known if "/".join(pair).strip() == array)  # FLASH pads its names with spaces.
     if found := next((pair for pair in pairs if pair in known), None):
+        stored = [pair for pair in mesh.dataset.field_list if pair[1] == array and pair != found]
+        if stored and found[0] == "gas" and stored[0] not in inputs_of(mesh, found):
+            raise BadVolume(
+                f"it stores a field {array}, and yt derives another of that name. Choose {'/'.join(stored[0])} for the "
+                f"stored one, or gas/{array} for yt's."
+            )
         return found
     names = sorted({name.strip() for _, name in mesh.dataset.field_list})
     alike = difflib.get_close_matches(array, {name for _, name in known})
@@ -126,11 +136,18 @@ class Output:
     def __init__(self, output: Any, header: Header, reading: Reading, cubes: Cubes | None = None) -> None:
         self.header, self._output, self._reading = header, output, reading
         with _about(header.name):
-            self._mesh = mesh = Mesh(one_dataset(output), reading.periodic)
+            self._mesh = mesh = Mesh(one_dataset(output, reading), reading.periodic)
             require_finished([] if reading.sparse else further_files(mesh.dataset))
             self._length_units = reading.length_units or mesh.units.length
             self._fields: list[Field] = [
-                field_of(mesh, _field_named(mesh, array), units, reading.length_units, reading.field_parameters)
+                field_of(
+                    mesh,
+                    _field_named(mesh, array),
+                    units,
+                    reading.length_units,
+                    reading.field_parameters,
+                    reading.fill_values,
+                )
                 for array, units in zip(reading.arrays, reading.units, strict=True)
             ]
             if strays := [it.name for it in self._fields if not it.is_on_mesh]:

@@ -90,12 +90,20 @@ void add_mesh_options(CLI::App& command, bool& is_refined) {
   const auto option = [&](const char* name, const char* help) {
     command.add_option_function<double>(name, [&is_refined](double) { is_refined = true; }, help)->type_name("N");
   };
+  const auto word = [&](const char* name, const char* type, const char* help) {
+    const auto note = [&is_refined](const std::string&) { is_refined = true; };
+    command.add_option_function<std::string>(name, note, help)->type_name(type);
+  };
   flag("--refined", "Read the files with yt, or keep all cells of a --spherical grid");
   option("--max-tier", "Refined: halve the voxels at most so often, and average finer cells");
   flag("--follow", "Meshes: append further outputs as the simulation finishes them");
   option("--stop-after", "Stop following once nothing has come for so many seconds");
   flag("--extensive,--no-extensive", "Meshes: whether the field grows with a cell's volume");
   flag("--allow-gaps", "Meshes: the cells are not meant to fill the domain");
+  word("--code-units", "UNITS", "Meshes: the code's length, mass and time, such as pc,Msun,Myr");
+  option("--gamma", "Meshes: the adiabatic index, if the file does not state it");
+  option("--mu", "Meshes: the mean molecular weight, likewise");
+  word("--geometry", "NAME", "Meshes: cartesian, cylindrical, polar or spherical, likewise");
 }
 
 void ingest(IngestOptions& options) {

@@ -68,7 +68,7 @@ void UploadOptions::add_to(CLI::App& command) {
   add_triple(command, "--origin", origin_, "The volume's low corner (default: the file's, or 0,0,0)")->check(finite);
   add_triple(command, "--spacing", spacing_, "A voxel's size (default: the file's, or 1,1,1)")->check(finite);
   command.add_option("--periodic", periodic_, "The axes along which the volume repeats, so that spheres wrap")
-      ->check(CLI::IsMember({"x", "y", "z", "xy", "xz", "yz", "xyz"}));
+      ->check(CLI::IsMember({"x", "y", "z", "xy", "xz", "yz", "xyz", "none"}));
   command.add_option("--field", field_, "What the values measure, such as density");
   command.add_option("--units", units_, "The values' units, such as g/cm^3");
   command.add_option("--length-units", length_units_, "Those of the origin and the spacing, such as km");
@@ -134,7 +134,7 @@ Dataset UploadOptions::describe(Dataset found, size_t count) const {
   geometry.block = block_.value_or(found.refined ? geometry.block : usual_block(geometry));
   if (!origin_.empty()) geometry.origin = {{origin_[0], origin_[1], origin_[2]}};
   if (!spacing_.empty()) geometry.spacing = {{spacing_[0], spacing_[1], spacing_[2]}};
-  found.periodic = periodic_.value_or(found.periodic);
+  found.periodic = periodic_ == "none" ? "" : periodic_.value_or(found.periodic);
   found.field = field_.value_or(found.field);
   if (found.conversion) found.conversion->field_is_stated = field_.has_value();
   found.units = units_.value_or(found.units);

@@ -1,0 +1,89 @@
+"""What one of yt's fields is worked out from, and whether somebody has stated all of that. This needs yt."""
+
+from __future__ import annotations
+
+import inspect
+import math
+from typing import Any
+
+from unyt import unyt_quantity
+from yt.fields.field_detector import FieldDetector
+from yt.utilities.chemical_formulas import compute_mu
+
+from ..errors import BadVolume
+from .yt_frontends import frontend_of
+from .yt_mesh import Domain
+
+_MEANINGS = {"gamma": "the adiabatic index, gamma", "mu": "the mean molecular weight, mu"}
+_DEFAULTS = {"gamma": (5 / 3, 1.6667), "mu": (compute_mu(None), 0.6, 1)}  # All that yt's frontends have.
+
+
+class _Watched:
+    """Notes the attributes and the parameters of a dataset that are read."""
+
+    def __init__(self, seen: Any, read: set[str]) -> None:
+        self._seen, self._read = seen, read
+
+    def __getattr__(self, name: str) -> Any:
+        self._read.add(name)
+        return _Watched(self._seen.parameters, self._read) if name == "parameters" else getattr(self._seen, name)
+
+    def __getitem__(self, name: str) -> Any:
+        self._read.add(name)
+        return self._seen[name]
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._seen
+
+
+def inputs_of(domain: Domain, name: Any) -> dict[Any, Any]:
+    """yt's description of a field, and of all that it comes from, by their names.
+
+    Raises BadVolume if it rests on one of yt's defaults.
+    """
+    dataset, read = domain.dataset, set[str]()
+    detector = FieldDetector(ds=_Watched(dataset, read))
+    detector._num_ghost_zones = detector.nd  # Or a gradient's inputs would go to another detector, unseen.
+    detector[name]
+    inputs = {used: dataset.field_info[used] for used in (name, *detector) if used in dataset.field_info}
+
+    built_in = frontend_of(dataset).built_in if _works_out_temperature(inputs) else {}
+    for fact in (fact for fact in _MEANINGS if fact in read or fact in built_in):
+        if (value := _stated(dataset, fact)) is None:
+            raise BadVolume(
+                f"{name} depends on {_MEANINGS[fact]}, which the file does not state. Give --{fact} ({fact}=)."
+            )
+        if not math.isclose(value, built_in.get(fact, value), rel_tol=1e-3):
+            raise BadVolume(
+                f"yt works out {name} with a {fact} of {built_in[fact]:.4g}, and not {value:.4g}. Load the fields that "
+                "it comes from, and combine those."
+            )
+    if domain.units.unknown and any(map(_uses_constants, inputs.values())):
+        raise domain.units.refusal(f"{name} cannot be worked out with physical constants")
+    return inputs
+
+
+def _works_out_temperature(inputs: dict[Any, Any]) -> bool:
+    """From the energy alone."""
+    functions = {getattr(info._function, "__name__", "") for info in inputs.values()}
+    return "_temperature" in functions and ("gas", "mu") not in inputs
+
+
+def _uses_constants(info: Any) -> bool:
+    if not inspect.isfunction(function := info._function):
+        return False
+    used = inspect.getclosurevars(function)
+    values = {**used.nonlocals, **used.globals}
+    has_own = any(isinstance(it, unyt_quantity) and not it.units.is_dimensionless for it in values.values())
+    return has_own or "pc" in values or "physical_constants" in function.__code__.co_names
+
+
+def _stated(dataset: Any, fact: str) -> float | None:
+    """The value that yt has, if that is the file's or the user's."""
+    value = getattr(dataset, fact, dataset.parameters.get(fact))
+    if fact == "mu" and value is None and dataset.default_species_fields:
+        return float(compute_mu(dataset.default_species_fields))
+    given = {*getattr(dataset, "facts_given", ()), *getattr(dataset, "specified_parameters", ())}
+    given |= {"mu"} if dataset.default_species_fields else set()
+    is_default = value in _DEFAULTS[fact] and value != getattr(frontend_of(dataset), fact)(dataset)
+    return None if value is None or (is_default and fact not in given) else float(value)
