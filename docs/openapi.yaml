@@ -694,6 +694,7 @@ components:
           type: array
           description: Pairs of a timestep and the blocks that are to count as missing. Needs allow_missing.
           items: {type: array, minItems: 2, maxItems: 2}
+        skip: {type: integer, minimum: 0, default: 0, description: So many of the timesteps get no answer.}
         timestep: {type: integer, minimum: 0}
         timesteps: {oneOf: [{const: all}, {type: array, minItems: 1, items: {type: integer, minimum: 0}}]}
         level: {type: integer, minimum: 0, maximum: 3, default: 0}

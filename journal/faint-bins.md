@@ -20,3 +20,15 @@ Statistics are still refused, because `derive` relies on them to find values tha
 I left the largest value a factor of four to eight below float32's top. The seeded test then found `exp(-4x)`, which spans just under 76 decades, and whose tail lost three bits. The factor now goes as high as it can.
 
 Two tests expected the refusal of a picture. One now compares with exact values, and the other uses values that are all too small, which are still refused.
+
+## The second pass is gone
+
+It mended only sums, and only within 76 decades. Extremes, signs and wider spans were still wrong, and a refusal would have stopped every profile of a Gaussian.
+
+| option | result |
+|---|---|
+| More passes, each magnified further, and a choice for each bin | Not built. Bounds on the same field saturate, and a bin can need one pass for its minimum and another for its sum. |
+| **Take faint voxels out of their tile, and add them with an exponent of their own** | One pass, and no rule about when a sum is faint. Bins add them one by one in doubles. A projection keeps a patch for each scale, so no kernel changed. |
+
+The first option above said that every kernel takes floats. That is true, but only the tiles that have faint values need another way. It deleted more lines than it added.
+Bounds and edges are still floats, so one below 1e-38 is refused if values lie there too. A derived dataset is still refused if floats cannot hold it.

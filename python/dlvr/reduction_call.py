@@ -83,7 +83,7 @@ class _Picture:
 
 @dataclass
 class _Series:
-    """Results that belong together: they are of the same datasets, in the same bins."""
+    """Results that belong together: they are of the same datasets, in the same bins or pixels."""
 
     first: Json
     results: dict[int, Json] = field(default_factory=dict)
@@ -97,7 +97,9 @@ class _Series:
         return [timestep for timestep in self.timesteps if timestep not in self.results]
 
     def suits(self, line: Json) -> bool:
-        return all(line.get(key) == self.first.get(key) for key in ("input_ids", "bins"))
+        keys = "input_ids", "bins", "voxel_volume", "shape", "tier", "plane", *("min", "max") * ("shape" in line)
+        has_same_columns = ("volume" in line) == ("volume" in self.first)
+        return has_same_columns and all(line.get(key) == self.first.get(key) for key in keys)
 
 
 class _Call:
@@ -111,13 +113,14 @@ class _Call:
         self._done_before = self._done = 0.0
 
     def body(self) -> bytes:
-        """Asks only for what has not come, of the same datasets and with the same edges."""
+        """Asks only for what has not come, of the same datasets and on the same grid."""
         with self._lock:
             if not self._series or not (left := self._series[0].left):
                 return to_json(self._request).encode()
             self._done_before = self._done
-            rest = {key: self._series[0].first.get(key) for key in ("input_ids", "bins", "left_out")}
-            return to_json(self._request | rest | {"timesteps": left}).encode()
+            series = self._series[0]
+            rest = {key: series.first.get(key) for key in ("input_ids", "bins", "left_out", "timesteps")}
+            return to_json(self._request | rest | {"skip": series.timesteps.index(left[0])}).encode()
 
     def take(self, text: bytes) -> memoryview | None:
         line, thread = json.loads(text), threading.current_thread()

@@ -96,7 +96,6 @@ def test_refusals_leave_no_dataset_behind(cluster, client):
     for expression, status, words in [
         ("2 * heat-2", 400, "write `heat-2`"),
         ("heat**9", 400, "multiply it by a constant"),
-        ("density * 1e-60", 400, "reach only 2.0e-60"),
         ("density + small", 400, "the same shape"),
         ("density + nothing", 404, "nothing"),
         ("x + 1", 400, "must read a dataset"),
@@ -106,6 +105,9 @@ def test_refusals_leave_no_dataset_behind(cluster, client):
             with pytest.raises(dlvr.Refused, match=words) as refusal:
                 call(expression)
             assert refusal.value.status == status
+    assert client.statistics("density * 1e-60").max == pytest.approx(1e-60 * client.statistics("density").max, 1e-7, 0)
+    with pytest.raises(dlvr.Refused, match=r"reach only 2\.0e-60"):
+        client.derive("refused", "density * 1e-60")
     assert cluster.call("GET", "/v1/datasets/refused").status == 404
     reader = cluster.run("token create", "reader", "--rights", "read").stdout.strip()
     assert cluster.call("POST", "/v1/datasets/refused/derive", {"expression": "heat"}, token=reader).status == 403

@@ -6,7 +6,7 @@ import pytest
 import dlvr
 
 SHAPE = (20, 35, 45)
-TINY, HUGE = float(np.finfo("f4").tiny), float(np.finfo("f4").max)
+HUGE = float(np.finfo("f4").max)
 NUMBERS = ["0", "1", "2", "3", "0.5", "10", "1e4", "1e-20", "1e20", "pi"]
 # Sums come only of terms that are exact or positive, since a difference would magnify the last bit of a logarithm.
 FORMS = [
@@ -98,38 +98,76 @@ def test_random_expressions_with_weights_and_conditions(run):
             else:
                 found, axes = run.client.project(asked, **options).values, 0
         except dlvr.Refused as refusal:
-            is_beyond = any(np.any((each < TINY) | (each > HUGE)) for each in sizes)
+            is_beyond = any(np.any(each > HUGE) for each in sizes)
             if refusal.reason != "out_of_range" or not is_beyond:
                 raise
             continue
         answered += 1
         bound = 3e-7 * np.abs(terms).sum(axes)
-        if kind and sizes[0].size and sizes[0].max() / HUGE > sizes[0].min() / TINY:
-            bound += 1e-45 * np.where(counts, weights, 0).sum(axes)
         assert np.all(np.abs(found - terms.sum(axes)) <= bound), (text, kind, options)
     assert answered > 75
 
 
 def test_only_voxels_that_count_decide_whether_floats_will_do(run):
     client, named = run.client, run.named
-    wind = {named("wind"): (None, 1e-20)}
     for call in (
-        lambda: client.statistics(named("wind**2"), where=wind),
-        lambda: client.statistics(named("wind**2"), low=(3, 3, 3)),
-        lambda: client.statistics(named("decades"), weight=named("wind**2"), where=wind),
+        lambda: client.statistics(named("decades"), where={named("wind**2"): (None, 1e-46)}),
+        lambda: client.statistics(named("decades"), where={named("-wind**2"): (-1e-46, None)}),
+        lambda: client.histogram(named("exp(-x**2) * mask"), scale="log"),
         lambda: client.statistics(named("decades"), where={named("wind**2"): (1e-47, None)}),
         lambda: client.statistics(named("decades"), where={named("wide**2"): (1e50, None)}),
         lambda: client.histogram(named("wind**2"), scale="log"),
         lambda: client.histogram(named("wind**2"), edges=[1e-50, 1e-47, 1]),
         lambda: client.histogram(named("wide**2"), range=(1e40, 1e50)),
-        lambda: client.project(named("1e-9 * wind**2"), (0, 1, 9)),
+        lambda: client.derive(f"zeros{run.block}", named("1e-20 * wind**2")),
     ):
         with pytest.raises(dlvr.Refused, match="multiply it by a constant"):
             call()
     wide = run.fields["wide"]
     found = client.statistics(named("wide**2"), where={named("wide"): (None, 1e10)})
     assert found.integral == pytest.approx(np.sum(wide[wide <= 1e10] ** 2))
-    assert client.profile(named("exp(-x**2) * mask"), by="x").mean[-1] == 0
+
+
+@pytest.mark.parametrize(
+    ("text", "weight"),
+    [
+        ("wind**2", None),
+        ("gappy * exp(-5 * x - y)", None),
+        ("decades", "exp(-5 * x) * wind**2"),
+        ("gappy * exp(-2 * y - x)", "exp(-4 * x)"),
+    ],
+)
+def test_values_below_float32_keep_their_digits(run, text, weight):
+    client, asked, options = run.client, run.named(text), {"weight": weight and run.named(weight)}
+    values = run.values(text)
+    weights = np.where(np.isnan(values), np.nan, run.values(weight) if weight else 1)
+    terms = values * weights
+
+    def assert_close(found, sums, sizes):
+        assert np.all(np.abs(found - sums) <= 3e-7 * sizes)
+
+    profile, total = client.profile(asked, by="x", bins=SHAPE[2], **options), np.nansum(weights, (0, 1))
+    assert_close(profile.integral, np.nansum(terms, (0, 1)), np.nansum(abs(terms), (0, 1)))
+    assert_close(profile.mean, np.nansum(terms, (0, 1)) / total, np.nansum(abs(terms), (0, 1)) / total)
+    np.testing.assert_allclose([profile.min, profile.max], [np.nanmin(values, (0, 1)), np.nanmax(values, (0, 1))], 1e-7)
+    for plane in {}, {"pixels": SHAPE[:0:-1]}:
+        assert_close(client.project(asked, **options, **plane).values, np.nansum(terms, 0), np.nansum(abs(terms), 0))
+    total = np.nansum(weights, 0)
+    means = client.project(asked, kind="mean", **options).values
+    assert_close(means, np.nansum(terms, 0) / total, np.nansum(abs(terms), 0) / total)
+    np.testing.assert_allclose(client.project(asked, kind="min").values, np.nanmin(values, 0), 1e-7)
+
+
+def test_faint_values_keep_their_extremes_and_signs(run):
+    client, text = run.client, "gappy * exp(-3 * (x + y))"
+    values, sizes = run.values(text), run.client.statistics(run.named(f"abs({text})"))
+    least = np.unravel_index(np.nanargmin(abs(values)), SHAPE)
+    assert sizes.min == pytest.approx(abs(values[least]), rel=1e-7, abs=0)
+    assert list(sizes.min_at) == [index + 0.5 for index in least[::-1]]
+    counts = [np.count_nonzero(values < 0), np.count_nonzero(values > 0)]
+    assert client.histogram(run.named(text), edges=[-99, 0, 99]).count.tolist() == counts
+    for bounds, count in zip([(None, 0), (0, None)], counts, strict=True):
+        assert client.statistics(run.named("mask"), where={run.named(text): bounds}).count == count
 
 
 @pytest.fixture(scope="module")

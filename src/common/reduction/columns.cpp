@@ -83,15 +83,4 @@ std::vector<double> ColumnTotals::values() const {
   return values;
 }
 
-std::pair<double, double> ColumnTotals::least_sums(bool counts_zeros) const {
-  const auto least_of = [&](const std::vector<ReproducibleSum>& sums) {
-    double least = HUGE_VAL;
-    for (const ReproducibleSum& sum : sums) {
-      if (const double size = std::abs(sum.value()); size > 0 || counts_zeros) least = std::min(least, size);
-    }
-    return least;
-  };
-  return {least_of(sums_), least_of(weights_)};
-}
-
 }  // namespace dlvr

@@ -48,8 +48,6 @@ class ColumnTotals {
   size_t size() const { return size_; }
   // Where no voxel counts, an integral is 0 and the others are NaN.
   std::vector<double> values() const;
-  // The least size of any pixel's weighted sum, and of its weights in a mean.
-  std::pair<double, double> least_sums(bool counts_zeros) const;
 
  private:
   size_t size_ = 0;

@@ -245,8 +245,7 @@ wire::Formula parse_formula(const JsonField& expression, FormulaInputs& inputs) 
 }
 
 void validate(const wire::Formula& formula, int inputs) {
-  constexpr int kMagnifyingSteps = 2;  // See float_range.h.
-  require_wire(formula.steps_size() <= kMaxFormulaSteps + kMagnifyingSteps && inputs <= kMaxInputs, "formula");
+  require_wire(formula.steps_size() <= kMaxFormulaSteps && inputs <= kMaxInputs, "formula");
   int stacked = 0;
   for (const Formula::Step& step : formula.steps()) {
     const Formula::Operation operation = step.operation();

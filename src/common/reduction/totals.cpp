@@ -13,7 +13,10 @@ using google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedInputStream;
 using google::protobuf::io::CodedOutputStream;
 
-void write(float value, CodedOutputStream& out) { out.WriteLittleEndian32(std::bit_cast<uint32_t>(value)); }
+// Most are floats, whose last bytes are 0.
+void write(double value, CodedOutputStream& out) {
+  out.WriteVarint64(__builtin_bswap64(std::bit_cast<uint64_t>(value)));
+}
 
 void write(const ReproducibleSum& sum, CodedOutputStream& out) {
   out.WriteVarint32(sum.top);
@@ -27,11 +30,7 @@ uint64_t read_number(CodedInputStream& in) {
   return number;
 }
 
-float read_float(CodedInputStream& in) {
-  uint32_t bits = 0;
-  require_wire(in.ReadLittleEndian32(&bits), "totals");
-  return std::bit_cast<float>(bits);
-}
+double read_double(CodedInputStream& in) { return std::bit_cast<double>(__builtin_bswap64(read_number(in))); }
 
 ReproducibleSum read_sum(CodedInputStream& in) {
   const uint64_t top = read_number(in);
@@ -42,7 +41,7 @@ ReproducibleSum read_sum(CodedInputStream& in) {
 }
 
 Extreme read_extreme(CodedInputStream& in, int finest_tier) {
-  Extreme extreme{read_float(in)};
+  Extreme extreme{read_double(in)};
   for (int32_t& index : extreme.voxel) index = static_cast<int32_t>(read_number(in) & INT32_MAX);
   const uint64_t tier = read_number(in);
   require_wire(std::cmp_less_equal(tier, finest_tier), "totals");
@@ -68,8 +67,8 @@ void Totals::add(size_t bin, const BinSums& sums) {
   moments.values.add(ReproducibleSum::of(sums.values));
   moments.squares.add(ReproducibleSum::of(sums.squares));
   // Adding 0 turns -0 into 0. They are equal, so whichever came first would stay.
-  moments.low = std::min(moments.low, sums.low + 0.0F);
-  moments.high = std::max(moments.high, sums.high + 0.0F);
+  moments.low = std::min(moments.low, sums.low + 0.0);
+  moments.high = std::max(moments.high, sums.high + 0.0);
 }
 
 std::string Totals::packed() const {
@@ -112,8 +111,8 @@ void Totals::add_packed(std::span<const std::byte> packed) {
     Moments& moments = moments_[bin];
     moments.values.add(read_sum(in));
     moments.squares.add(read_sum(in));
-    moments.low = std::min(moments.low, read_float(in));
-    moments.high = std::max(moments.high, read_float(in));
+    moments.low = std::min(moments.low, read_double(in));
+    moments.high = std::max(moments.high, read_double(in));
   }
 }
 

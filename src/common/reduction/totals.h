@@ -14,7 +14,7 @@ namespace dlvr {
 struct BinSums {
   uint64_t count = 0;
   double weights = 0, values = 0, squares = 0;  // The last two are weighted.
-  float low = HUGE_VALF, high = -HUGE_VALF;
+  double low = HUGE_VAL, high = -HUGE_VAL;
   double volume = static_cast<double>(count);
 };
 
@@ -32,7 +32,7 @@ struct Extreme {
     return {int64_t{voxel[2]} << shift, int64_t{voxel[1]} << shift, int64_t{voxel[0]} << shift};
   }
 
-  float value = HUGE_VALF;
+  double value = HUGE_VAL;
   Index3 voxel{};
   int tier = 0;
 };
@@ -60,7 +60,7 @@ class Totals {
  private:
   struct Moments {
     ReproducibleSum values, squares;
-    float low = HUGE_VALF, high = -HUGE_VALF;
+    double low = HUGE_VAL, high = -HUGE_VAL;
   };
 
   std::vector<uint64_t> counts_;

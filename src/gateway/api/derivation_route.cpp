@@ -104,6 +104,7 @@ struct Derivation {
 Async<> rehearse(DataService& data, const Derivation& derivation, ReductionHooks hooks) {
   if (derivation.timesteps.empty()) co_return;
   ReductionRequest statistics(Json{{"kind", "statistics"}, {"dataset", derivation.dataset.expression}});
+  statistics.is_to_be_saved = true;
   statistics.timesteps = derivation.timesteps;
   statistics.inputs = derivation.inputs;
   for (size_t n = 0; n < derivation.inputs.names.size(); ++n)

@@ -50,6 +50,24 @@ bool crosses_periodic_face(const wire::BinAxis& sphere, const Geometry& geometry
   });
 }
 
+// Along `side` and about `centre`, enough for all of the tier's voxels that count.
+double width_for(const wire::Reduction& reduction, int tier, const Vec3& side, const Vec3& centre,
+                 const Vec3& off_sphere) {
+  const Geometry geometry = geometry_of(reduction, tier);
+  const LevelBox box = box_of(reduction, tier);
+  if (box.bytes() == 0) return 0;
+  const Box bounds = box.bounds(geometry);
+  const Vec3 spacing = (1 << box.level) * geometry.spacing;
+  double width = 2 * std::abs(dot(side, 0.5 * (bounds.min + bounds.max) - centre)), voxel_width = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    width += std::abs(side[axis]) * spacing[axis] * box.voxels.size(axis);
+    voxel_width += std::abs(side[axis]) * spacing[axis];
+  }
+  if (!std::isfinite(width)) return HUGE_VAL;
+  if (!reduction.has_sphere() || crosses_periodic_face(reduction.sphere(), geometry)) return width;
+  return std::min(width, 2 * (reduction.sphere().edges(1) + std::abs(dot(side, off_sphere))) + voxel_width);
+}
+
 double voxels_along(Vec3 side, double side_length, const Vec3& spacing) {
   constexpr double kSpare = 1e-6;  // Of a pixel: rounding adds none.
   for (int axis = 0; axis < 3; ++axis) side[axis] /= spacing[axis];
@@ -91,12 +109,11 @@ PlaneRequest::PlaneRequest(const JsonField& request, bool is_slice) : depth_(is_
   }
 }
 
-void PlaneRequest::place_in(wire::Reduction& reduction, std::optional<int> tier) const {
+void PlaneRequest::place_in(wire::Reduction& reduction, std::optional<int> tier, int coarsest) const {
   const int finest = finest_tier(reduction);
   const Geometry geometry = geometry_of(reduction, finest);
   const LevelBox box = box_of(reduction, finest);
   const Box bounds = box.bounds(geometry);
-  const Vec3 middle = 0.5 * (bounds.min + bounds.max), spacing = (1 << box.level) * geometry.spacing;
   // A coarse level's last voxels may reach past the volume, which must not move a slice.
   Vec3 centre = geometry.bounds_of(geometry.grid()).max;
   for (int axis = 0; axis < 3; ++axis) centre[axis] = (bounds.min[axis] + std::min(centre[axis], bounds.max[axis])) / 2;
@@ -106,15 +123,8 @@ void PlaneRequest::place_in(wire::Reduction& reduction, std::optional<int> tier)
 
   std::array<double, 2> lengths{}, pixels{};
   for (int n = 0; n < 2; ++n) {
-    double voxel_width = 0;
-    lengths[n] = 2 * std::abs(dot(sides_[n], middle - centre));
-    for (int axis = 0; axis < 3; ++axis) {
-      lengths[n] += std::abs(sides_[n][axis]) * spacing[axis] * box.voxels.size(axis);
-      voxel_width += std::abs(sides_[n][axis]) * spacing[axis];
-    }
-    if (reduction.has_sphere() && !crosses_periodic_face(reduction.sphere(), geometry))
-      lengths[n] =
-          std::min(lengths[n], 2 * (reduction.sphere().edges(1) + std::abs(dot(sides_[n], off_sphere))) + voxel_width);
+    for (int each = coarsest; each <= finest; ++each)
+      lengths[n] = std::max(lengths[n], width_for(reduction, each, sides_[n], centre, off_sphere));
     if (lengths_) lengths[n] = (*lengths_)[n];
     if (!std::isfinite(lengths[n])) throw out_of_proportion();
   }

@@ -17,8 +17,9 @@ class PlaneRequest {
   PlaneRequest(const JsonField& request, bool is_slice);
 
   // Sets its plane. What was left out suits the reduction's box. Throws a Fault if no such picture can be made.
-  // Unless their number is given, pixels are as wide as the tier's voxels.
-  void place_in(wire::Reduction& reduction, std::optional<int> tier) const;
+  // Unless their number is given, pixels are as wide as the tier's voxels. The leaves in the box are of `coarsest` and
+  // finer tiers.
+  void place_in(wire::Reduction& reduction, std::optional<int> tier, int coarsest) const;
 
  private:
   Vec3 normal_{};

@@ -60,18 +60,14 @@ wire::Reduction part_of(const wire::Reduction& whole, size_t number) {
 }
 
 std::string part_line(const wire::Reduction& whole, const wire::Reduction& part, const ColumnTotals& totals,
-                      const Magnification& magnified, uint32_t timestep, bool is_binary) {
+                      uint32_t timestep, bool is_binary) {
   Json head = {
       {"status", "part"},
       {"timestep", timestep},
       {"shape", shape_of(whole)},
       {"first", by_side(whole, [&](int axis) { return picture_of(part).low[axis] - picture_of(whole).low[axis]; })},
       {"size", shape_of(part)}};
-  std::vector<double> values = totals.values();
-  if (magnified.helps()) {
-    const double weights = whole.columns().of() == wire::Columns::INTEGRAL ? magnified.weights : 1;
-    for (double& value : values) value /= magnified.values * weights;
-  }
+  const std::vector<double> values = totals.values();
   const size_t bytes = sizeof(double) * values.size();
   if (is_binary) {
     head["bytes"] = bytes;

@@ -3,7 +3,6 @@
 
 #include "common/protocol/json.h"
 #include "common/reduction/columns.h"
-#include "common/reduction/float_range.h"
 
 namespace dlvr {
 
@@ -12,7 +11,7 @@ size_t part_count(const wire::Reduction& whole);
 wire::Reduction part_of(const wire::Reduction& whole, size_t number);
 
 std::string part_line(const wire::Reduction& whole, const wire::Reduction& part, const ColumnTotals& totals,
-                      const Magnification& magnified, uint32_t timestep, bool is_binary);
+                      uint32_t timestep, bool is_binary);
 // What follows the parts.
 Json projection_json(const wire::Reduction& whole);
 

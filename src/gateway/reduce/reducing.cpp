@@ -19,7 +19,7 @@ namespace dlvr {
 namespace {
 
 // Of bins or blocks. Up to this, a trip to another thread would cost the loop as much as the work.
-constexpr size_t kMostOnLoop = 256, kPackedBytesPerBin = 32;
+constexpr size_t kMostOnLoop = 256, kPackedBytesPerBin = 40;
 
 template <class Work>
 Async<std::invoke_result_t<Work>> off_loop_if_large(size_t size, Work work) {
@@ -48,8 +48,8 @@ bool needs_extremes(const ReductionRequest::Bins& bins) {
 // Later batches can then skip more.
 void note_extremes(const Totals& totals, wire::Reduction& reduction) {
   if (!reduction.has_found()) return;
-  reduction.mutable_found()->set_low(std::min(reduction.found().low(), totals.lowest.value));
-  reduction.mutable_found()->set_high(std::max(reduction.found().high(), 0 - totals.highest.value));
+  reduction.mutable_found()->set_low(std::min(reduction.found().low(), static_cast<float>(totals.lowest.value)));
+  reduction.mutable_found()->set_high(std::max(reduction.found().high(), 0 - static_cast<float>(totals.highest.value)));
 }
 void note_extremes(const ColumnTotals&, wire::Reduction&) {}
 
@@ -64,8 +64,12 @@ class Reducer {
     require_unmistakable_words();
     require_tier(datasets_[0]->description, request_.tier.value_or(0));
     const int finest = co_await compare_trees();
-    const wire::Reduction selection = placed(request_, geometry(), finest, periodic());
-    passes_ = timesteps_.size() * (1 + std::ranges::count_if(request_.bins, needs_extremes));
+    if (request_.skipped >= timesteps_.size())
+      throw Fault(FaultKind::bad_input, "bad_request", "skip: it leaves no timestep");
+    wire::Reduction selection = boxed(request_, geometry(), finest, periodic());
+    const int coarsest = co_await coarsest_tier_in(selection);
+    place_picture(request_, coarsest, selection);
+    passes_ = timesteps_.size() * (1 + std::ranges::count_if(request_.bins, needs_extremes)) - request_.skipped;
     if (selection.has_columns()) passes_ *= part_count(selection);
     wire::Reduction reduction = selection;
     for (const ReductionRequest::Bins& bins : request_.bins) {
@@ -74,22 +78,21 @@ class Reducer {
       *reduction.add_axes() = resolved(bins, selection, periodic(), values);
     }
     std::string line;
-    for (const uint32_t timestep : timesteps_) {
+    for (const uint32_t timestep : std::span(timesteps_).subspan(request_.skipped)) {
       const bool is_first = line.empty();
       if (!is_first) co_await hooks_.send(std::move(line));
       std::vector<BlockId> missing;
       Totals totals;
-      Magnification magnified;
       if (reduction.has_columns()) {
         co_await send_parts(reduction, timestep, missing);
       } else {
         totals = co_await pass<Totals>(reduction, request_.fields, timestep, missing);
-        if (!reduction.axes().empty()) magnified = co_await mend_faint_sums(reduction, timestep, missing, totals);
       }
       const auto write = [&] {
-        require_sound_rounding(reduction, request_.fields, reduction.has_columns() ? nullptr : &totals);
+        require_sound_rounding(reduction, totals);
+        const bool is_refined = datasets_[0]->description.refined || finest > 0;
         Json json =
-            reduction.has_columns() ? projection_json(reduction) : to_json(request_, reduction, totals, magnified);
+            reduction.has_columns() ? projection_json(reduction) : to_json(request_, reduction, totals, is_refined);
         std::ranges::sort(missing);
         missing.erase(std::ranges::unique(missing).begin(), missing.end());
         json["missing_blocks"] = missing;
@@ -214,11 +217,26 @@ class Reducer {
   }
 
   // Of the passes since the last call.
-  void require_sound_rounding(const wire::Reduction& reduction, const std::vector<std::string>& fields,
-                              const Totals* totals) {
+  void require_sound_rounding(const wire::Reduction& reduction, const Totals& totals) {
     const auto magnitudes = std::exchange(magnitudes_, {});
-    for (int field = 0; field < std::ssize(fields); ++field)
-      require_harmless_underflow(fields[field], magnitudes[field], reduction, field, totals);
+    for (int field = 0; field < std::ssize(request_.fields); ++field)
+      require_sound_thresholds(request_.fields[field], magnitudes[field], reduction, field);
+    if (request_.is_to_be_saved) require_kept_by_floats(request_.fields[0], magnitudes[0], totals.at(0));
+  }
+
+  // Of the leaves that may have a voxel in the box, if a plane's width depends on that.
+  Async<int> coarsest_tier_in(const wire::Reduction& box) {
+    int coarsest = finest_tier(box);
+    for (const uint32_t timestep : timesteps_) {
+      if (!request_.plane || coarsest == 0) break;
+      const BlockTree tree = co_await context_.tree(datasets_[0], timestep, FaultKind::conflict);
+      const auto look = [&] {
+        for (const BlockId leaf : blocks_to_reduce(box, tree)) coarsest = std::min<int>(coarsest, tree.leaf(leaf).tier);
+        return coarsest;
+      };
+      co_await off_loop_if_large(tree.leaf_count(), look);
+    }
+    co_return coarsest;
   }
 
   // Over all the timesteps, so that they share their edges. A block that is missing now stays left out, since its
@@ -235,9 +253,9 @@ class Reducer {
     reduction.mutable_found()->set_high(-HUGE_VALF);
     for (const uint32_t timestep : timesteps_) {
       std::vector<BlockId> missing;
-      const Totals totals = co_await pass<Totals>(reduction, fields, timestep, missing);
+      co_await pass<Totals>(reduction, fields, timestep, missing);
       // Tiles that hold no new extreme are skipped, so the other fields' magnitudes are not whole.
-      require_harmless_underflow(fields[0], std::exchange(magnitudes_, {})[0], reduction, 0, &totals);
+      require_sound_thresholds(fields[0], std::exchange(magnitudes_, {})[0], reduction, 0);
       std::ranges::sort(missing);
       if (!missing.empty()) request_.left_out[timestep] = std::move(missing);
     }
@@ -248,58 +266,12 @@ class Reducer {
     for (size_t number = 0; number < part_count(whole); ++number) {
       wire::Reduction part = part_of(whole, number);
       ColumnTotals totals = co_await pass<ColumnTotals>(part, request_.fields, timestep, missing);
-      const Magnification magnified = co_await mend_faint_sums(part, timestep, missing, totals);
       const auto write = [&] {
-        return part_line(whole, part, std::exchange(totals, {}), magnified, timestep, request_.wants_binary);
+        return part_line(whole, part, std::exchange(totals, {}), timestep, request_.wants_binary);
       };
       std::string line = co_await off_loop_if_large(totals.size(), write);
       co_await hooks_.send(std::move(line));
     }
-  }
-
-  // Makes the last pass again, magnified, if values below float32's range may have changed its totals.
-  template <class Sums>
-  Async<Magnification> mend_faint_sums(const wire::Reduction& reduction, uint32_t timestep,
-                                       std::vector<BlockId>& missing, Sums& totals) {
-    const Magnification magnification(reduction, magnitudes_);
-    if (!magnification.helps()) co_return Magnification();
-    const auto look = [&] { return has_faint_sum(reduction, totals); };
-    const bool is_needed = co_await off_loop_if_large(totals.size(), look);
-    if (!is_needed) co_return Magnification();
-    wire::Reduction magnified = magnification.applied_to(reduction);
-    const auto true_magnitudes = magnitudes_;
-    --passes_done_;
-    totals = {};
-    totals = co_await pass<Sums>(magnified, request_.fields, timestep, missing);
-    magnitudes_ = true_magnitudes;
-    co_return magnification;
-  }
-
-  bool has_faint_sum(const wire::Reduction& reduction, const Totals& totals) const {
-    return std::ranges::any_of(std::array{0, static_cast<int>(reduction.weight())}, [&](int field) {
-      return magnitudes_[field].smallest < FLT_MIN && has_faint_bin(reduction, totals, field);
-    });
-  }
-
-  // Whether values below float32's range could change a pixel. Each of a value and its weight enlarges the other's
-  // error.
-  bool has_faint_sum(const wire::Reduction& picture, const ColumnTotals& totals) const {
-    const Magnitudes values = magnitudes_[0],
-                     weights = picture.has_weight() ? magnitudes_[picture.weight()] : Magnitudes();
-    const double smallest = std::min(values.smallest, weights.smallest);
-    if (smallest >= FLT_MIN) return false;
-    const Box volume = geometry().bounds_of(geometry().grid());
-    const wire::Columns& columns = picture.columns();
-    if (!picture.has_weight()) {
-      const double depth = columns.of() == wire::Columns::INTEGRAL ? length(volume.max - volume.min) : 1;
-      return std::ranges::any_of(totals.values(), [depth](double value) { return std::abs(value) < FLT_MIN * depth; });
-    }
-    // A ray adds up lengths, and a column voxels. If nothing has been rounded to 0, a sum of 0 is an empty one.
-    const double least =
-        FLT_MIN * (columns.has_plane() ? length(volume.max - volume.min) : geometry().shape[columns.along()]);
-    const auto [sum, weight] = totals.least_sums(smallest < FLT_TRUE_MIN);
-    if (values.smallest < FLT_MIN && sum < least * weights.largest) return true;
-    return weights.smallest < FLT_MIN && (sum < least * values.largest || weight < least);
   }
 
   // Reads each block once, unless it is `missing` already. Adds to those the ones that it may go without.
@@ -385,7 +357,7 @@ class Reducer {
   std::vector<DatasetPtr> datasets_;
   std::vector<uint32_t> timesteps_;
   std::array<Magnitudes, kMaxReducedFields> magnitudes_;  // By field, in this timestep.
-  double share_done_ = 0;                                 // It does not fall when a pass is repeated.
+  double share_done_ = 0;
   size_t passes_ = 1, most_leaves_ = 0;
   double passes_done_ = 0;
 };

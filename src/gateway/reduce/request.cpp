@@ -60,10 +60,27 @@ wire::BinAxis sphere_of(const JsonField& field) {
   return sphere;
 }
 
+// Those of the finest tier's voxels, unless a coarser one's centre lies beyond them, as at a coarse level's far faces.
+Box bounds_of_centres(const wire::Reduction& reduction) {
+  Box bounds = bounds_of(reduction);
+  const Vec3 spare = 0.5 * geometry_of(reduction, finest_tier(reduction)).spacing;
+  for (int tier = 0; tier < finest_tier(reduction); ++tier) {
+    const LevelBox box = box_of(reduction, tier);
+    const Geometry geometry = geometry_of(reduction, tier);
+    for (int axis = 0; axis < 3 && box.bytes() > 0; ++axis) {
+      const double first = voxel_centre(geometry, box.level, axis, box.voxels.low[axis]),
+                   last = voxel_centre(geometry, box.level, axis, box.voxels.high[axis] - 1);
+      bounds.min[axis] = std::min(bounds.min[axis], first - spare[axis]);
+      bounds.max[axis] = std::max(bounds.max[axis], last + spare[axis]);
+    }
+  }
+  return bounds;
+}
+
 // From the centre, or along the axis, as far as voxels can count.
 std::array<double, 2> reach_of(const wire::BinAxis& axis, const wire::Reduction& reduction, bool is_log) {
   const Geometry geometry = geometry_of(reduction, finest_tier(reduction));
-  const Box bounds = bounds_of(reduction);
+  const Box bounds = bounds_of_centres(reduction);
   if (axis.by() != wire::BinAxis::RADIUS) return {bounds.min[axis.by()], bounds.max[axis.by()]};
   Vec3 farthest{};
   for (int n = 0; n < 3; ++n) {
@@ -131,10 +148,10 @@ std::vector<uint32_t> timesteps_of(const JsonField& field) {
 
 ReductionRequest::ReductionRequest(const Json& json) {
   const JsonField request(json);
-  request.allow_only({"kind",     "dataset", "dataset_id", "timestep",  "timesteps", "level",
-                      "weight",   "bins",    "box",        "sphere",    "where",     "allow_missing",
-                      "progress", "axis",    "of",         "up",        "centre",    "width",
-                      "pixels",   "depth",   "binary",     "input_ids", "left_out",  "tier"});
+  request.allow_only({"kind",      "dataset",  "dataset_id", "timestep", "timesteps",     "level",    "weight",
+                      "bins",      "box",      "sphere",     "where",    "allow_missing", "progress", "axis",
+                      "of",        "up",       "centre",     "width",    "pixels",        "depth",    "binary",
+                      "input_ids", "left_out", "tier",       "skip"});
   kind = static_cast<Kind>(request["kind"].one_of({"statistics", "profile", "histogram", "projection", "slice"}));
   reduction.set_kind(kind == Kind::histogram ? wire::Reduction::COUNTS : wire::Reduction::MOMENTS);
   field_named(request["dataset"]);
@@ -145,6 +162,7 @@ ReductionRequest::ReductionRequest(const Json& json) {
     timesteps = timesteps_of(*series);
     is_series = true;
   }
+  if (const auto skip = request.find("skip")) skipped = skip->integer(0, kMaxTimesteps);
   if (const auto level = request.find("level")) reduction.set_level(static_cast<int>(level->integer(0, kCoarsest)));
   if (const auto weight = request.find("weight")) reduction.set_weight(field_named(*weight));
   if (const auto stated = request.find("box")) box = box_in(*stated);
@@ -244,10 +262,14 @@ void ReductionRequest::read_where(const JsonField& where) {
     if (min && max && min->number() > max->number()) max->refuse("must not be below min");
     const int field = name ? static_cast<int>(field_named(*name)) : 0;
     wire::ValueRange& range = *reduction.mutable_ranges(field);
-    if (!bare_input(reduction.formulas(field)))
-      require_no_overflow(fields[field], std::max(min ? min->number() : 0, max ? -max->number() : 0));
-    if (min) range.set_low(std::max(range.low(), float_at_least(min->number())));
-    if (max) range.set_high(std::min(range.high(), float_at_most(max->number())));
+    const bool is_rounded = !bare_input(reduction.formulas(field));
+    if (is_rounded) require_no_overflow(fields[field], std::max(min ? min->number() : 0, max ? -max->number() : 0));
+    // A tiny bound must not pass for 0, on which rounding has no effect.
+    const auto seen = [is_rounded](double bound) {
+      return is_rounded && bound != 0 && std::abs(bound) < FLT_TRUE_MIN ? std::copysign(FLT_TRUE_MIN, bound) : bound;
+    };
+    if (min) range.set_low(std::max(range.low(), float_at_least(seen(min->number()))));
+    if (max) range.set_high(std::min(range.high(), float_at_most(seen(max->number()))));
   }
 }
 
@@ -286,15 +308,19 @@ ReductionRequest::Bins ReductionRequest::read_bins(const JsonField& entry) {
   return read;
 }
 
-wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry, int finest,
-                       std::string_view periodic) {
+wire::Reduction boxed(const ReductionRequest& request, const Geometry& geometry, int finest,
+                      std::string_view periodic) {
   wire::Reduction reduction = request.reduction;
   if (reduction.has_sphere()) set_wraps(*reduction.mutable_sphere(), periodic);
   *reduction.mutable_geometry() = to_wire(geometry);
   while (finest_tier(reduction) < std::max(finest, request.tier.value_or(0))) add_tier(reduction, request.box);
   for (int axis = 0; axis < 3; ++axis) require_centres(reduction, finest_tier(reduction), axis);
+  return reduction;
+}
+
+void place_picture(const ReductionRequest& request, int coarsest, wire::Reduction& reduction) {
   if (request.plane) {
-    request.plane->place_in(reduction, request.tier);
+    request.plane->place_in(reduction, request.tier, coarsest);
   } else if (reduction.has_columns()) {
     place_columns(reduction, request.tier);
   }
@@ -303,7 +329,6 @@ wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry
                 fmt::format("a projection may have {} columns, not {}: give a box, or a coarser level{}", kMaxColumns,
                             columns, request.tier ? " or tier" : ""));
   }
-  return reduction;
 }
 
 wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction& reduction, std::string_view periodic,
@@ -319,6 +344,10 @@ wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction
   if (!axis.edges().empty()) return axis;
   auto [low, high] = bins.range ? *bins.range : values ? *values : reach_of(axis, reduction, bins.is_log);
   if (low > high) low = high = 1;
+  if (values && !bins.is_log) {  // The least float also stands for all that is fainter.
+    low = low == FLT_TRUE_MIN ? 0 : low;
+    high = high == -FLT_TRUE_MIN ? 0 : high;
+  }
   if (low == high) {
     const double margin = bins.is_log ? low / 2 : std::max(0.5, std::abs(low) * FLT_EPSILON);
     low -= margin;

@@ -35,6 +35,8 @@ struct ReductionRequest {
   std::map<std::string, DatasetId> input_ids;
   std::map<uint32_t, std::vector<BlockId>> left_out;  // By timestep, and rising. They count as missing.
   std::vector<uint32_t> timesteps;                    // If none, all that are ready, or the first.
+  size_t skipped = 0;  // So many of those get no answer. They still decide the grid, as they did at another gateway.
+  bool is_to_be_saved = false;  // The first field is, as floats.
   bool is_series = false, allows_missing = false, wants_progress = false, wants_binary = false;
   std::optional<Box> box;
   std::optional<int> tier;  // Of a picture's pixels.
@@ -56,8 +58,9 @@ std::vector<uint32_t> timesteps_of(const JsonField& field);
 
 // Fills in the geometry, the box and how a sphere wraps. Throws a bad_input Fault if no voxel is in the box.
 // `finest` is the finest tier of any leaf that is to be read.
-wire::Reduction placed(const ReductionRequest& request, const Geometry& geometry, int finest,
-                       std::string_view periodic);
+wire::Reduction boxed(const ReductionRequest& request, const Geometry& geometry, int finest, std::string_view periodic);
+// Then fills in the pixels, if it has any. `coarsest` is the coarsest tier of any leaf in the box.
+void place_picture(const ReductionRequest& request, int coarsest, wire::Reduction& reduction);
 
 // Sets the edges. `values` is the lowest and the highest that count, for an axis by value without a range.
 wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction& reduction, std::string_view periodic,

@@ -54,29 +54,27 @@ Json place_of(const wire::Reduction& reduction, const Extreme& extreme) {
 
 }  // namespace
 
-Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, const Totals& totals,
-             const Magnification& magnified) {
+Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, const Totals& totals, bool is_refined) {
   const Geometry geometry = from_wire(reduction.geometry());
   const auto level = static_cast<Level>(reduction.level());
   const double volume = std::ldexp(geometry.spacing[0] * geometry.spacing[1] * geometry.spacing[2], 3 * level);
   std::vector<BinSums> bins(totals.size());
   for (size_t bin = 0; bin < bins.size(); ++bin) bins[bin] = totals.at(bin);
 
-  const bool is_refined = finest_tier(reduction) > 0;
-  Json json = {{"level", level}, {"voxel_volume", is_refined ? Json() : Json(volume)}};
+  Json json = {{"level", level}, {"voxel_volume", finest_tier(reduction) > 0 ? Json() : Json(volume)}};
   const auto add = [&](const char* key, auto get) { json[key] = by_bin(reduction, bins, get); };
   for (const wire::BinAxis& axis : reduction.axes()) json["bins"].push_back(to_json(request, axis));
   add("count", [](const BinSums& bin) { return bin.count; });
   if (is_refined) add("volume", [&](const BinSums& bin) { return bin.volume * volume; });
-  if (reduction.has_weight()) add("weight", [&](const BinSums& bin) { return bin.weights / magnified.weights; });
+  if (reduction.has_weight()) add("weight", [](const BinSums& bin) { return bin.weights; });
   if (reduction.has_weight() && is_refined)
-    add("weight_integral", [&](const BinSums& bin) { return bin.weights / magnified.weights * volume; });
+    add("weight_integral", [&](const BinSums& bin) { return bin.weights * volume; });
   if (request.kind == ReductionRequest::Kind::histogram) return json;
-  add("min", [&](const BinSums& bin) { return bin.low / magnified.values; });
-  add("max", [&](const BinSums& bin) { return bin.high / magnified.values; });
-  add("mean", [&](const BinSums& bin) { return mean_of(bin) / magnified.values; });
-  add("std", [&](const BinSums& bin) { return deviation_of(bin) / magnified.values; });
-  add("integral", [&](const BinSums& bin) { return bin.values / magnified.values / magnified.weights * volume; });
+  add("min", [](const BinSums& bin) { return bin.low; });
+  add("max", [](const BinSums& bin) { return bin.high; });
+  add("mean", mean_of);
+  add("std", deviation_of);
+  add("integral", [&](const BinSums& bin) { return bin.values * volume; });
   if (request.kind == ReductionRequest::Kind::profile) return json;
   json["min_at"] = place_of(reduction, totals.lowest);
   json["max_at"] = place_of(reduction, totals.highest);

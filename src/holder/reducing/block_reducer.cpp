@@ -58,6 +58,7 @@ ReductionPlan::ReductionPlan(const wire::Reduction& reduction, BlockTree leaves)
   for (int field = 0; field < reduction.ranges_size(); ++field) {
     if (reduction.formulas().empty()) formulas.push_back(bare_formula(field));
     with_tiny_threshold.push_back(has_tiny_threshold(reduction, field));
+    is_bare.push_back(bare_input(formulas[field]).has_value());
     is_plain &= bare_input(formulas[field]) == field;
   }
   if (reduction.has_weight()) weight = reduction.weight();
@@ -128,11 +129,12 @@ std::vector<bool> BlockReducer::choose(BlockId block, std::span<const TileSet> i
 void BlockReducer::reduce(BlockId block, std::span<const TileSet> inputs, const std::vector<bool>& chosen,
                           const std::function<void()>& pace, bool is_first, bool is_last) {
   const TileGrid& grid = inputs[0].index().grid();
-  const IndexBox own = plan_.voxels_of(block);
+  own_ = plan_.voxels_of(block);
   if (std::exchange(tier_, &plan_.tier_of(block)) != &plan_.tier_of(block)) patch_ = tier_->columns;
-  if (patch_ && is_first) patch_->begin(own);
+  if (patch_ && is_first) patch_->begin(own_);
+  if (is_first) faint_patches_.clear();
   for (size_t tile = 0, steps = 0; tile < grid.size(); ++tile) {
-    const IndexBox voxels = grid.voxels_of(grid.tiles().at(tile)), part = overlap(voxels, own);
+    const IndexBox voxels = grid.voxels_of(grid.tiles().at(tile)), part = overlap(voxels, own_);
     const std::optional<Slots> slots = chosen[tile] ? slots_of(*tier_, part, inputs, tile) : std::nullopt;
     if (!slots) continue;
     for (size_t input = 0; input < inputs.size(); ++input) {
@@ -146,7 +148,17 @@ void BlockReducer::reduce(BlockId block, std::span<const TileSet> inputs, const 
     }
     reduce_tile(voxels, part, *slots);
   }
-  if (patch_ && is_last) patch_->end();
+  if (!patch_ || !is_last) return;
+  patch_->end();
+  for (auto& [scales, patch] : faint_patches_) {
+    patch.end();
+    patch.scale(scales.first, scales.second);
+  }
+}
+
+void BlockReducer::append_to(std::string& packed) const {
+  patch_->append_to(packed);
+  for (const auto& [scales, patch] : faint_patches_) patch.append_to(packed);
 }
 
 void BlockReducer::derive_fields(const IndexBox& tile) {
@@ -195,7 +207,14 @@ void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const
     refine_bins(voxel_slots.data(), bins, count, voxel_bins.data(), values);
   }
 
-  if (!plan_.is_plain) note_magnitudes(tile, part, count);
+  // The extremes for an automatic range are those of the floats, by which voxels go to their bins.
+  if (const bool has_faint = !plan_.is_plain && note_magnitudes(tile, part, count); has_faint && !plan_.found) {
+    if (patch_) {
+      project_faint_voxels(tile, part);
+    } else {
+      bin_faint_voxels(tile, is_mixed ? voxel_bins.data() : nullptr, first);
+    }
+  }
 
   const TileSummands summands{values, plan_.weight ? fields[*plan_.weight].data() : nullptr, count, plan_.with_moments};
   if (patch_) return patch_->add(tile, part, values, summands.weights);
@@ -212,21 +231,66 @@ void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const
   }
 }
 
-void BlockReducer::note_magnitudes(const IndexBox& tile, const IndexBox& part, int count) {
+// Tells whether any value or weight lies below float32's range.
+bool BlockReducer::note_magnitudes(const IndexBox& tile, const IndexBox& part, int count) {
+  bool has_faint = false;
   for (size_t field = 0; field < plan_.formulas.size(); ++field) {
-    if (bare_input(plan_.formulas[field])) {
-      if (!patch_ || !plan_.weight) continue;
-      // It was not rounded, but it magnifies the rounding of the other factor.
-      std::copy_n(scratch_->fields[field].data(), count, scratch_->unrounded[field].data());
-    }
+    if (plan_.is_bare[field]) continue;
     float* mask = scratch_->fields[0].data();
     if (plan_.with_tiny_threshold[field]) {
       mask = scratch_->inputs[0].data();  // Which is no longer needed.
       std::fill_n(mask, count, 0);
       leave_out_around(part, tile, mask);
     }
-    magnitudes_[field].include(magnitudes_of(scratch_->unrounded[field].data(), mask, count));
-    if (bare_input(plan_.formulas[field])) magnitudes_[field].smallest = HUGE_VAL;
+    const Magnitudes found = magnitudes_of(scratch_->unrounded[field].data(), mask, count);
+    magnitudes_[field].include(found);
+    has_faint |= found.smallest < FLT_MIN && (field == 0 || field == plan_.weight);
+  }
+  return has_faint;
+}
+
+std::pair<Lifted, Lifted> BlockReducer::value_and_weight(int voxel) const {
+  const auto of = [&](size_t field) {
+    return Lifted(plan_.is_bare[field] ? scratch_->fields[field][voxel] : scratch_->unrounded[field][voxel]);
+  };
+  return {of(0), plan_.weight ? of(*plan_.weight) : Lifted(1)};
+}
+
+// These two take the voxels that they add out of the tile.
+void BlockReducer::bin_faint_voxels(const IndexBox& tile, const int32_t* bins, int only_bin) {
+  TileArray<float>& values = scratch_->fields[0];
+  for (int n = 0; n < tile.count(); ++n) {
+    if (!std::isfinite(values[n])) continue;
+    const auto [lifted, lifted_weight] = value_and_weight(n);
+    if (lifted.scale == 1 && lifted_weight.scale == 1) continue;
+    const double value = lifted.value(), weight = lifted_weight.value();
+    add(bins ? bins[n] : only_bin, {1, weight, weight * value, weight * value * value, value, value});
+    values[n] = NAN;
+    if (!plan_.with_places) continue;
+    if (value <= lowest_.value) lowest_.lower_to({value + 0.0, tile.at(n), tier_->box.tier});
+    if (-value <= highest_.value) highest_.lower_to({0 - value, tile.at(n), tier_->box.tier});
+  }
+}
+
+void BlockReducer::project_faint_voxels(const IndexBox& tile, const IndexBox& part) {
+  TileArray<float>&values = scratch_->fields[0], &digits = scratch_->inputs[0], &weight_digits = scratch_->inputs[1];
+  while (true) {
+    std::optional<std::pair<double, double>> scales;
+    digits.fill(NAN);
+    for (int n = 0; n < tile.count(); ++n) {
+      if (!std::isfinite(values[n])) continue;
+      const auto [value, weight] = value_and_weight(n);
+      const std::pair own(value.scale, weight.scale);
+      if (own == std::pair(1.0, 1.0) || own != scales.value_or(own)) continue;
+      scales = own;
+      digits[n] = value.digits;
+      weight_digits[n] = weight.digits;
+      values[n] = NAN;
+    }
+    if (!scales) return;
+    const auto [place, is_new] = faint_patches_.try_emplace(*scales, *tier_->columns);
+    if (is_new) place->second.begin(own_);
+    place->second.add(tile, part, digits.data(), plan_.weight ? weight_digits.data() : nullptr);
   }
 }
 
@@ -269,9 +333,9 @@ void BlockReducer::scatter(const TileSummands& tile) {
 void BlockReducer::note_extremes(const IndexBox& tile, const BinSums& sums) {
   const int tier = tier_->box.tier;
   const TileArray<float>& values = scratch_->fields[0];
-  const auto note = [&](Extreme& extreme, float value, float ranked) {
+  const auto note = [&](Extreme& extreme, double value, double ranked) {
     if (extreme.is_below({ranked, tile.low, tier})) return;
-    extreme.lower_to({ranked + 0.0F, tile.at(std::ranges::find(values, value) - values.begin()), tier});
+    extreme.lower_to({ranked + 0.0, tile.at(std::ranges::find(values, value) - values.begin()), tier});
   };
   note(lowest_, sums.low, sums.low);
   note(highest_, sums.high, -sums.high);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -10,6 +11,7 @@
 #include "common/reduction/float_range.h"
 #include "common/tiles/tile_set.h"
 #include "holder/reducing/column_patch.h"
+#include "holder/reducing/faint_values.h"
 #include "holder/reducing/tile_kernels.h"
 
 namespace dlvr {
@@ -40,6 +42,7 @@ struct ReductionPlan {
   std::vector<TileRange> ranges;          // By field.
   std::vector<wire::Formula> formulas;    // Likewise.
   std::vector<bool> with_tiny_threshold;  // Likewise.
+  std::vector<bool> is_bare;              // Likewise: it is one of the inputs.
   size_t inputs;
   bool is_plain = true;  // Each field is the input of its number.
   std::optional<size_t> weight;
@@ -65,7 +68,7 @@ class BlockReducer {
   const Magnitudes& magnitudes(int field) const { return magnitudes_[field]; }
   // Call one of these after each block: the second for a projection.
   void move_into(Totals& totals);
-  void append_to(std::string& packed) const { patch_->append_to(packed); }
+  void append_to(std::string& packed) const;
 
  private:
   struct Scratch;
@@ -80,7 +83,7 @@ class BlockReducer {
     double sum = 0, excess = 0;
   };
   struct Moments {
-    void add(double more_values, double more_squares, float least, float most) {
+    void add(double more_values, double more_squares, double least, double most) {
       values.add(more_values);
       squares.add(more_squares);
       low = std::min(low, least);
@@ -88,7 +91,7 @@ class BlockReducer {
     }
 
     CompensatedSum values, squares;
-    float low = HUGE_VALF, high = -HUGE_VALF;
+    double low = HUGE_VAL, high = -HUGE_VAL;
   };
   using Slots = std::array<SlotRange, kMaxBinAxes + 1>;
 
@@ -96,7 +99,10 @@ class BlockReducer {
                                 size_t tile) const;
   void derive_fields(const IndexBox& tile);
   void reduce_tile(const IndexBox& tile, const IndexBox& part, const Slots& slots);
-  void note_magnitudes(const IndexBox& tile, const IndexBox& part, int count);
+  bool note_magnitudes(const IndexBox& tile, const IndexBox& part, int count);
+  std::pair<Lifted, Lifted> value_and_weight(int voxel) const;
+  void bin_faint_voxels(const IndexBox& tile, const int32_t* bins, int only_bin);
+  void project_faint_voxels(const IndexBox& tile, const IndexBox& part);
   void add(size_t bin, const BinSums& sums);
   template <bool kWeighted, bool kMoments>
   void scatter(const TileSummands& tile);
@@ -115,6 +121,8 @@ class BlockReducer {
   std::array<Magnitudes, kMaxReducedFields> magnitudes_;
   Extreme lowest_, highest_;
   std::optional<ColumnPatch> patch_;
+  IndexBox own_;                                                    // The latest block's voxels that count.
+  std::map<std::pair<double, double>, ColumnPatch> faint_patches_;  // By the scales of their values and weights.
 };
 
 }  // namespace dlvr

@@ -94,8 +94,12 @@ void expect_plain_result(const wire::Reduction& reduction, const Totals& totals)
     const float value = value_at(0, box.at(n));
     const double weight = reduction.has_weight() ? value_at(static_cast<int>(reduction.weight()), box.at(n)) : 1;
     for (auto [to, w, v] : {std::tuple(&sums[*bin], weight, value), {&sizes[*bin], std::abs(weight), std::abs(value)}})
-      *to = {to->count + 1,           to->weights + w,      to->values + w * v,
-             to->squares + w * v * v, std::min(to->low, v), std::max(to->high, v)};
+      *to = {to->count + 1,
+             to->weights + w,
+             to->values + w * v,
+             to->squares + w * v * v,
+             std::min<double>(to->low, v),
+             std::max<double>(to->high, v)};
     highest.lower_to({-value, box.at(n)});
   }
   if (reduction.kind() == wire::Reduction::EXTREMES) {

@@ -176,6 +176,11 @@ void ColumnPatch::add_now(const IndexBox& tile, const IndexBox& part, const floa
   HWY_DYNAMIC_DISPATCH(add_rows)(addition);
 }
 
+void ColumnPatch::scale(double values, double weights) {
+  for (double& total : totals_) total = total * values * weights;
+  for (double& weight : weights_) weight *= weights;
+}
+
 void ColumnPatch::append_to(std::string& packed) const {
   const auto is_blank = [this](int64_t n) { return totals_[n] == blank_ && (weights_.empty() || weights_[n] == 0); };
   const int width = face_.size(!rays_ && along_ == 0 ? 1 : 0);

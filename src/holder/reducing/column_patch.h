@@ -33,6 +33,8 @@ class ColumnPatch {
   void add(const IndexBox& tile, const IndexBox& part, const float* values, const float* weights);
   // After the last tile.
   void end();
+  // After end(): as if the values and the weights had been multiplied by these.
+  void scale(double values, double weights);
   // As common/reduction/columns.h describes.
   void append_to(std::string& packed) const;
 

@@ -344,6 +344,8 @@ void evaluate_runs(const Formula& formula, const Geometry& geometry, const Level
       for_each_vector(DLVR_EACH(hn::StoreU(top[n], kDoubles, unrounded + first + start + int64_t{n} * kLanes)));
       const auto overflows = DLVR_EACH(hn::And(hn::Abs(top[n]) > all(FLT_MAX), hn::Abs(top[n]) < all(HUGE_VAL)));
       set(top, DLVR_EACH(hn::IfThenElse(overflows(n), hn::CopySign(all(FLT_MAX), top[n]), top[n])));
+      const auto vanishes = DLVR_EACH(hn::And(hn::Abs(top[n]) < all(FLT_TRUE_MIN), hn::Abs(top[n]) > all(0)));
+      set(top, DLVR_EACH(hn::IfThenElse(vanishes(n), hn::CopySign(all(FLT_TRUE_MIN), top[n]), top[n])));
     }
     keep_if(DLVR_EACH(hn::Abs(top[n]) <= all(FLT_MAX)));
     for_each_vector(

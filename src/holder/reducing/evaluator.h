@@ -15,7 +15,7 @@ constexpr int kLongestRun = 64;
 // formula reads has none, or if its value is no finite float.
 //
 // `unrounded` gets the values in doubles, and needs room for whole runs. With it, a finite value beyond all floats
-// becomes the nearest of them, so that the caller can find out whether that voxel counts.
+// becomes the nearest of them, so that the caller can find out whether that voxel counts. Nor does any other become 0.
 void evaluate(const wire::Formula& formula, const Geometry& geometry, const LevelBox& box,
               std::span<const float* const> inputs, float* values, double* unrounded = nullptr);
 

@@ -71,18 +71,32 @@ void call_with_progress(Client& client, const std::string& path, Json& request,
   if (!is_whole) throw Fault(FaultKind::unavailable, "no_answer", "the gateway's answer broke off");
 }
 
+// What all of a series' results have in common.
+Json layout_of(const Json& result) {
+  Json layout = {{"volume", result.contains("volume")}};
+  for (const char* key : {"input_ids", "bins", "voxel_volume", "shape", "tier", "plane"})
+    layout[key] = result.value(key, Json());
+  if (result.contains("shape")) layout["box"] = {result.at("min"), result.at("max")};
+  return layout;
+}
+
 }  // namespace
 
 void call_reduction(Client& client, Json request, const std::function<void(const Json&)>& take,
                     const std::function<void(double)>& progress) {
   request["binary"] = true;
+  Json layout;
+  size_t done = 0;
   const auto take_line = [&](const Json& line) {
+    const bool is_result = line.at("status") != "part";
+    if (is_result && done == 0) layout = layout_of(line);
+    if (is_result && layout_of(line) != layout)
+      throw std::runtime_error("the series' timesteps do not all have the same grid and columns: repeat the command");
     take(line);
-    if (line.at("status") == "part") return false;
-    Json left = line.value("timesteps", request.value("timesteps", Json::array({0})));
-    left.erase(0);
-    if (left.empty()) return true;
-    request["timesteps"] = left;
+    if (!is_result) return false;
+    if (line.contains("timesteps")) request["timesteps"] = line["timesteps"];
+    if (++done >= request.value("timesteps", Json()).size()) return true;
+    request["skip"] = done;
     for (const char* key : {"input_ids", "bins", "left_out"}) {
       if (line.contains(key)) request[key] = line[key];
     }
