@@ -66,3 +66,11 @@ def test_a_solid_far_out_equals_the_reference(cluster: Cluster, tmp_path: Path, 
     refusal = cluster.call("POST", "/v1/frames", request(1e14))
     assert refusal.status == 400
     assert "camera.position is too far" in refusal.json()["message"]
+
+
+def test_a_frame_whose_rays_lie_in_a_cut_passes(cluster: Cluster, tmp_path: Path) -> None:
+    load(cluster, tmp_path, "halved", 0.3)
+    cut = {"planes": [{"point": [16, 16, 16], "normal": [0, 1, 0]}]}
+    request = {"dataset": "halved", "width": 41, "limit_ms": 30_000, "camera": {"azimuth_deg": 0}, "cut": cut}
+    (file := tmp_path / "cut.png").write_bytes(cluster.call("POST", "/v1/frames", request).body)
+    assert cluster.run("verify", file, check=False).returncode == 0

@@ -123,3 +123,27 @@ def test_a_refined_frame_is_whole_with_two_holders_down(start_cluster):
     for holder in cluster.holders[:2]:
         holder.kill()
     assert set(draw_and_verify(cluster, zoomed(9, full_detail=True))["blocks"]["level"]) == {0}
+
+
+@pytest.mark.parametrize(("block", "tiers", "side"), [(16, 1, 1), (16, 5, -1), (32, 2, 1)])
+def test_a_surface_has_no_cracks_between_tiers(cluster, block, tiers, side):
+    """The refined corner of one block lies in the middle of seven coarse ones."""
+    tree = dlvr.Tree(
+        (2 * block,) * 3, block, lambda tier, places: (tier < tiers) & np.all(places == 2**tier - 1, axis=1)
+    )
+    name, middle, normal = f"plane-{tiers}", np.full(3, 0.99 * block), np.array([1, 0.5, 0.3])
+
+    def values(leaf: int) -> np.ndarray:
+        return sum(slope * (along - at) for slope, along, at in zip(normal, tree.centres(leaf), middle, strict=True))
+
+    camera = {
+        "position": list(middle + side * block * np.array([3, 2.2, 1.7])),
+        "target": list(middle),
+        "up": [0, 0, 1],
+    }
+    request = {"dataset": name, "width": 200, "limit_ms": 60_000, "full_detail": True, "transparent": True}
+    request |= {"camera": camera | {"fov_deg": 8}, "surfaces": 0, "transfer": {"range": [-1, 1]}}
+    with dlvr.Client.local(cluster.dir) as client:
+        client.upload(name, dlvr.from_leaves(tree, values), progress=False)
+        assert np.asarray(client.render(request).image)[..., 3].min() == 255
+    draw_and_verify(cluster, request)

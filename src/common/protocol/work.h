@@ -89,6 +89,7 @@ struct Task {
   uint32_t layers = 0;       // The most blocks of its frame that one ray can meet. 0: as many as in tier 0's grid.
   int bits = kEveryBit;      // To which the voxels are rounded. Colours never are.
   bool from_parts = false;   // Its scenes are of parts, which the holder keeps apart from their blocks.
+  std::vector<uint16_t> tier_faces;  // As `ids`, if it draws surfaces: the bits of TierFaces.
 };
 
 // What a holder spends on a task besides drawing it: messages, look-ups and set-up.

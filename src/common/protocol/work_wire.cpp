@@ -113,6 +113,7 @@ void encode_task(const Task& task, wire::Task& message) {
   }
   message.mutable_fingerprints()->Add(task.fingerprints.begin(), task.fingerprints.end());
   message.mutable_colour_fingerprints()->Add(task.colour_fingerprints.begin(), task.colour_fingerprints.end());
+  message.mutable_tier_faces()->Add(task.tier_faces.begin(), task.tier_faces.end());
   message.set_region(task.region);
   message.set_stripes(task.stripes);
   message.set_first_stripe(task.first_stripe);
@@ -199,6 +200,7 @@ Task decode_task(const wire::Task& message, const Subject& subject) {
                    message.end_stripe() <= static_cast<uint32_t>(stripe_count(subject.view.rays().height)),
                "task");
   require_wire(message.colour_fingerprints_size() == (subject.colours ? message.fingerprints_size() : 0), "task");
+  require_wire(message.tier_faces().empty() || message.tier_faces_size() == message.ids_size(), "task");
   require_wire(message.bits() == 0 || (message.bits() >= kFewestBits && message.bits() < kEveryBit), "bits");
   const std::vector<TreeRange> scenes = decode_scenes(message, subject.geometry);
   return {.id = message.id(),
@@ -220,7 +222,8 @@ Task decode_task(const wire::Task& message, const Subject& subject) {
           .ids = {message.ids().begin(), message.ids().end()},
           .layers = message.layers(),
           .bits = message.bits() ? static_cast<int>(message.bits()) : kEveryBit,
-          .from_parts = message.from_parts()};
+          .from_parts = message.from_parts(),
+          .tier_faces = {message.tier_faces().begin(), message.tier_faces().end()}};
 }
 
 }  // namespace

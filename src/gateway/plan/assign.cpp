@@ -11,6 +11,7 @@
 #include "common/protocol/frame.h"
 #include "common/protocol/task_blocks.h"
 #include "common/volume/effort.h"
+#include "common/volume/tier_faces.h"
 #include "gateway/plan/borrowing.h"
 #include "gateway/plan/colours.h"
 #include "gateway/plan/packed_rays.h"
@@ -450,8 +451,10 @@ Task Assigner::task_for(const PieceEstimate& estimate, std::shared_ptr<const std
   const TimestepFacts& facts = *timestep_.facts;
   if (!task.region) {
     std::vector<BlockId> ids;
+    const bool has_tier_faces = !facts.tree.is_uniform() && has_surfaces(ranked_view_.style());
     for_each_drawn_block(facts.geometry, task, [&](const DrawnBlock& block) {
       const BlockId id = facts.tree.is_uniform() ? block.id : ids.emplace_back(facts.tree.id_of(block.box));
+      if (has_tier_faces) task.tier_faces.push_back(TierFaces::of(facts.tree, block.box).bits);
       if (!task.is_from_blocks()) return;
       task.fingerprints.push_back(facts.fingerprints[id]);
       if (timestep_.colours) task.colour_fingerprints.push_back(timestep_.colours->facts->fingerprints[id]);

@@ -49,6 +49,7 @@ struct ViewBias {
 // from a second field or a cut, and are 0 for a plain volume.
 using Style = uint64_t;
 constexpr int kStyleKindShift = 61;
+constexpr bool has_surfaces(Style style) { return style >> kStyleKindShift & 1; }
 
 class RateBook {
  public:

@@ -306,12 +306,16 @@ std::vector<Scene> BrickReader::scenes_for(Job& job) {
     for (const Fetch& fetch : job.fetches) bricks.push_back(std::move(decoded(job, fetch).brick));
   }
   auto use = job.fetch_of_block.begin();
+  auto level = job.task.levels->begin();
+  auto faces = job.task.tier_faces.begin();
   std::vector<Scene> scenes;
   for (const TreeRange& range : job.task.scenes) {
     Scene& scene = scenes.emplace_back(range.places);
     scene.bricks.resize(range.places.count());
     if (job.subject->colours) scene.colours.resize(scene.bricks.size());
-    for (size_t n = 0; n < scene.bricks.size(); ++n, ++use) {
+    if (!job.task.tier_faces.empty()) scene.tier_faces.resize(scene.bricks.size());
+    for (size_t n = 0; n < scene.bricks.size(); ++n, ++use, ++level) {
+      if (*level != kMissing && faces != job.task.tier_faces.end()) scene.tier_faces[n].bits = *faces++;
       if (*use == TaskBricks::kNone) continue;
       scene.bricks[n] = bricks[*use];
       if (job.subject->colours) scene.colours[n] = bricks[bricks.size() / 2 + *use];

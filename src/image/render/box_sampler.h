@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 
 #include "image/render/march.h"
 
@@ -88,6 +89,27 @@ class BoxSampler {
       to_other[axis] = (1 - 2 * is_below) * strides_[axis];
     }
     return interpolate(values_, first, to_other, weight);
+  }
+
+  // If the ray passes into or out of another tier at this time: the voxel on the coarser side of that face.
+  std::optional<double> voxel_at_tier_face(const VoxelRay& ray, double time, bool leaves) const {
+    for (int across = 0; across < 3; ++across) {
+      const bool is_high = (ray.direction[across] > 0) == leaves;
+      const TierFaces::Beyond beyond = box_.tier_faces.beyond(across, is_high);
+      const double face = stage_.low_corner[across] + (is_high ? box_.high : box_.low)[across];
+      if (beyond == TierFaces::kAlike || ray.direction[across] == 0 || ray.time_at(across, face) != time) continue;
+      const Vec3 position = position_of(ray, time);
+      int64_t voxel = 0;
+      for (int axis = 0; axis < 3; ++axis) {
+        const double inside =
+            std::clamp(std::floor(position[axis] * per_step_), std::floor(bounds_.min[axis] * per_step_),
+                       std::ceil(bounds_.max[axis] * per_step_) - 1);
+        const double place = axis == across ? face * per_step_ - (is_high == (beyond == TierFaces::kFiner)) : inside;
+        voxel += static_cast<int64_t>(place + 0.5 - first_centre_[axis] * per_step_) * strides_[axis];
+      }
+      return values_[voxel];
+    }
+    return std::nullopt;
   }
 
   // Of any brick of the box's level, also beside the box. The brick's outermost voxels repeat.

@@ -44,6 +44,13 @@ bool holds(const IndexBox& box, const Index3& at) {
          at[2] >= box.low[2] && at[2] < box.high[2];
 }
 
+void forget_cropped_faces(const Box& whole, BoxToDraw& box) {
+  for (int axis = 0; axis < 3; ++axis) {
+    if (box.low[axis] != whole.min[axis]) box.tier_faces.set(axis, false, TierFaces::kAlike);
+    if (box.high[axis] != whole.max[axis]) box.tier_faces.set(axis, true, TierFaces::kAlike);
+  }
+}
+
 }  // namespace
 
 BoxFinder::BoxFinder(const Geometry& geometry, const View& view, const Stage& stage, const Optics& optics, Scene scene)
@@ -214,7 +221,9 @@ void BoxFinder::divide(std::span<Block> blocks, int stripe_index, std::vector<Bo
         drawn.steep = steep_.at({paint, block.at});
       }
       if (block.paint) drawn.colour_brick = colour_brick_of(block.at);
+      if (!scene_.tier_faces.empty()) drawn.tier_faces.bits |= scene_.tier_faces[scene_.blocks.offset(block.at)].bits;
     }
+    if (drawn.tier_faces.bits) forget_cropped_faces(stage_.bounds_of(box), drawn);
     if (drawn.columns.first != drawn.columns.end) boxes.push_back(drawn);
     return;
   }

@@ -7,6 +7,7 @@
 
 #include "common/view/stripe.h"
 #include "common/view/view.h"
+#include "common/volume/tier_faces.h"
 #include "common/volume/voxels.h"
 #include "image/render/work.h"
 
@@ -29,7 +30,8 @@ struct Scene {
   std::vector<std::shared_ptr<const Brick>> bricks;
   // Likewise of the view's `colour_by` field, each at the level of the first. Null, or none at all, stands for no data.
   std::vector<std::shared_ptr<const Brick>> colours;
-  uint32_t layers = 0;  // As RoundingRule takes them.
+  uint32_t layers = 0;                // As RoundingRule takes them.
+  std::vector<TierFaces> tier_faces;  // For each block, or for none. Only surfaces need them.
 };
 
 // Draws a scene's blocks front to back. One caster may draw on many threads at once.

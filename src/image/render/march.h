@@ -5,6 +5,7 @@
 #include <span>
 
 #include "common/view/stripe.h"
+#include "common/volume/tier_faces.h"
 #include "image/render/occupancy.h"
 #include "image/render/stage.h"
 #include "image/render/work.h"
@@ -45,6 +46,7 @@ struct BoxToDraw {
   // Set if colours come from a second field. Its brick is null where it has no data, which takes doubles.
   const Colouring* colouring = nullptr;
   const Brick* colour_brick = nullptr;
+  TierFaces tier_faces;
 };
 
 // From corner to corner of a quad.

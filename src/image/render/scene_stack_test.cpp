@@ -82,6 +82,7 @@ std::vector<Light> draw(const BlockTree& tree, const VoxelSource& field, const V
     ranges.push_back(TreeRange::of(boxes[n]));
     Scene& scene = scenes.emplace_back(ranges.back().places);
     scene.layers = layers;
+    scene.tier_faces = {TierFaces::of(tree, boxes[n])};
     scene.bricks = {level == kMissing ? nullptr : brick_of(field, tree, boxes[n], level)};
     if (view.colour_by) scene.colours = {level == kMissing ? nullptr : brick_of(second, tree, boxes[n], level)};
   }

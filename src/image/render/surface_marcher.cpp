@@ -54,13 +54,23 @@ class SurfaceMarcher::Tracer {
         for (double cut = span.from; is_at_face(cut); cut = sampler_.next_cut(ray, cut, span.to)) span.from = cut;
         add_face(ray, span.from, *kept.entered_by, light);
       }
-      search(ray, span, light);
+      Span searched{span};
+      if (box_.tier_faces.bits) {
+        if (!is_at_face(span.from)) searched.first = sampler_.voxel_at_tier_face(ray, span.from, /*leaves=*/false);
+        if (kept.to - span.to > RayCutter::kSliver)
+          searched.last = sampler_.voxel_at_tier_face(ray, span.to, /*leaves=*/true);
+      }
+      search(ray, searched, light);
     }
   }
 
  private:
+  struct Span : RaySpan {
+    std::optional<double> first, last;  // The values at its ends, if another tier lies beyond them.
+  };
+
   // A step that meets a surface has an end in a cell of the brick that the surface crosses. So only those are sampled.
-  void search(const CutRay& ray, const RaySpan& span, RayLight& light) const {
+  void search(const CutRay& ray, const Span& span, RayLight& light) const {
     const Cells& cells = box_.brick->fine_cells();
     const Vec3 place = sampler_.place_of(sampler_.position_of(ray, span.from));
     Vec3 next{}, pace{};
@@ -99,12 +109,14 @@ class SurfaceMarcher::Tracer {
   };
 
   // Takes the steps of `span` that meet `part`, but for those before `reached`.
-  void walk(const CutRay& ray, const RaySpan& span, const RaySpan& part, Sample& reached, RayLight& light) const {
+  void walk(const CutRay& ray, const Span& span, const RaySpan& part, Sample& reached, RayLight& light) const {
     const double step = sampler_.step(), per_step = 1 / step;
     const auto sample_at = [&](double time) -> Sample {
       ++work_.exact_steps;
       work_.effort += kEffortPerExactStep;
-      return {time, sampler_.value_at(ray, time),
+      const double value = sampler_.value_at(ray, time);
+      const std::optional<double> shared = time == span.from ? span.first : time == span.to ? span.last : std::nullopt;
+      return {time, std::isnan(value) ? value : shared.value_or(value),
               reached.next_cut > time ? reached.next_cut : sampler_.next_cut(ray, time, span.to)};
     };
     const auto whole_time = [&](double time) {

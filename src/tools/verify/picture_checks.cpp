@@ -82,6 +82,18 @@ class SpotSet {
 
 bool has_holes(const Manifest& manifest) { return std::ranges::count(manifest.levels, kMissing) > 0; }
 
+// A ray that lies in a cut's plane may count as on either side, so what lies wholly beyond the plane need not be
+// listed.
+bool only_grazes_a_cut(const Reference& reference, const Detail& detail, const Crossing& met, double x, double y) {
+  if (reference.view().cut.planes.empty()) return false;
+  constexpr double kNudge = kNudges[0];
+  const auto is_same = [&](const Crossing& other) { return other.block == met.block && other.part == met.part; };
+  return std::ranges::none_of(std::array{0, 1, 2, 3}, [&](int n) {
+    return std::ranges::any_of(
+        reference.crossings(detail, x + (n & 1 ? kNudge : -kNudge), y + (n & 2 ? kNudge : -kNudge)), is_same);
+  });
+}
+
 }  // namespace
 
 std::vector<Spot> choose_spots(const View& view, size_t count, uint64_t seed) {
@@ -113,7 +125,8 @@ PictureCheck::PictureCheck(const VoxelSource& source, const View& view, std::vec
     for (const Crossing& crossing : reference_.crossings(whole, x, y)) {
       const Light own = reference_.trace(crossing, 0, x, y);
       light.add_behind(own);
-      if (1 - own.transmittance > kLeastAlpha) adding.push_back(crossing.block);
+      if (1 - own.transmittance > kLeastAlpha && !only_grazes_a_cut(reference_, whole, crossing, x, y))
+        adding.push_back(crossing.block);
     }
     finest_[n] = rounded(light.over(view.background));
     const std::scoped_lock lock(mutex);
@@ -246,6 +259,7 @@ void PictureCheck::check_unlisted_parts(const Manifest& manifest, size_t count, 
     for (const Crossing& crossing : reference_.crossings(listed, x, y)) {
       if (listed.level(crossing.block, crossing.part) != kMissing) continue;
       if (1 - reference_.trace(crossing, 0, x, y).transmittance <= kLeastAlpha) continue;
+      if (only_grazes_a_cut(reference_, listed, crossing, x, y)) continue;
       const std::scoped_lock lock(mutex);
       adding.emplace(crossing.block, crossing.part);
     }

@@ -199,10 +199,13 @@ void Reference::march(const Ray& ray, const Crossing& crossing, Level level, Lig
   const double step = 1 << level, step_length = std::ranges::min(ray.tier.geometry.spacing);
   double t = crossing.enter, front = sample(ray, t, level);
   if (view_.surfaces && crossing.face) meet_face(ray, {t, front}, *crossing.face, level, light);
+  if (view_.surfaces && crossing.comes_from_a_block) front = value_at_end(ray, crossing, /*leaves=*/false, level);
   for (auto multiple = static_cast<int64_t>(t / step) + 1; t < crossing.leave; ++multiple) {
     const double end = std::min(static_cast<double>(multiple) * step, crossing.leave);
     if (end <= t) continue;
-    const double back = sample(ray, end, level);
+    const bool is_at_next_block = view_.surfaces && crossing.goes_on && end == crossing.leave;
+    const double back =
+        is_at_next_block ? value_at_end(ray, crossing, /*leaves=*/true, level) : sample(ray, end, level);
     const bool has_data = std::isfinite(front) && std::isfinite(back);
     if (has_data && view_.surfaces) {
       meet_surfaces(ray, {t, front}, {end, back}, level, light);

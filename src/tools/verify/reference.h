@@ -31,6 +31,7 @@ struct Crossing {
   int tier = 0;
   double enter = 0, leave = 0;
   std::optional<Vec3> face;  // The normal of the face of the volume, clip box or cut that the ray comes in by here.
+  bool comes_from_a_block = false, goes_on = false;  // With surfaces: whether the ray is drawn before it, and after.
 };
 
 // Draws single pixels, on any number of threads. Pixel coordinates may have fractions: (0, 0) is the centre of the top
@@ -92,6 +93,7 @@ class Reference {
     double t, value;
   };
   std::vector<Crossing> after_cut(std::span<const Ray> rays, const std::vector<Crossing>& whole) const;
+  double value_at_end(const Ray& ray, const Crossing& crossing, bool leaves, Level level) const;
   void meet_face(const Ray& ray, const End& entry, const Vec3& normal, Level level, Light& light) const;
   void meet_surfaces(const Ray& ray, const End& front, const End& back, Level level, Light& light) const;
   Light lit(const Ray& ray, const Vec3& normal, const Rgb& colour, double opacity) const;

@@ -95,10 +95,42 @@ std::vector<Crossing> Reference::after_cut(std::span<const Ray> rays, const std:
       const bool is_passed_over = view_.surfaces && leave - kept.enter.t <= kShortestStretch;
       if (!(enter < leave) || !kept.counts() || is_passed_over) continue;
       found.push_back({block.block, block.part, block.tier, enter, leave});
+      found.back().comes_from_a_block = enter - kept.enter.t > kShortestStretch;
+      found.back().goes_on = kept.leave.t - leave > kShortestStretch;
       if (!std::exchange(was_entered[n], true)) found.back().face = kept.enter.normal;
     }
   }
   return found;
+}
+
+// Between two tiers, both leaves take the voxel on the coarser side.
+double Reference::value_at_end(const Ray& ray, const Crossing& crossing, bool leaves, Level level) const {
+  const double t = leaves ? crossing.leave : crossing.enter, own = sample(ray, t, level);
+  const TierBlock leaf = tree().leaf(crossing.block);
+  const double edge = ray.tier.geometry.block, size = 1 << level;
+  const Vec3 point = ray.tier.rays.sample_place(ray.in_voxels, t);
+  const Box& drawn = ray.tier.rays.drawn();
+  Index3 voxel{};
+  for (int axis = 0; axis < 3; ++axis) {
+    const double side = crossing.part == kWholeBlock ? edge : edge / 2;
+    const double low = leaf.at[axis] * edge + (crossing.part == kWholeBlock ? 0 : (crossing.part >> axis & 1) * side);
+    voxel[axis] = static_cast<int32_t>(std::clamp(std::floor(point[axis] / size),
+                                                  std::floor(std::max(low, drawn.min[axis]) / size),
+                                                  std::ceil(std::min(low + side, drawn.max[axis]) / size) - 1));
+  }
+  for (int axis = 0; axis < 3 && std::isfinite(own); ++axis) {
+    const bool is_high = (ray.in_voxels.direction[axis] > 0) == leaves;
+    const double face = (leaf.at[axis] + is_high) * edge;
+    TierBlock next = leaf;
+    next.at[axis] += is_high ? 1 : -1;
+    if (ray.in_voxels.direction[axis] == 0 || ray.in_voxels.time_at(axis, face) != t) continue;
+    if (next.at[axis] < 0 || !tree().is_in_volume(next)) continue;
+    const bool is_coarser = !tree().has(next);
+    if (!is_coarser && tree().id_of(next)) continue;
+    voxel[axis] = static_cast<int32_t>(face / size) - (is_high != is_coarser);
+    return source_.voxel_of_tier(ray.tier.number, level, voxel);
+  }
+  return own;
 }
 
 void Reference::meet_face(const Ray& ray, const End& entry, const Vec3& normal, Level level, Light& light) const {
