@@ -123,6 +123,8 @@ def test_the_admin_chooses_between_two_saved_contents(start_cluster: StartCluste
     cluster.back_up(cluster.dir / "old.db")
     pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
     second.put_all()
+    histogram = "/v1/datasets/noise/timesteps/0/histogram"
+    of_second = cluster.call("GET", histogram).json()["counts"]
     if met_by == "an empty catalog":
         lose_catalog_with_all_holders_up(cluster)
     else:
@@ -132,6 +134,7 @@ def test_the_admin_chooses_between_two_saved_contents(start_cluster: StartCluste
     assert "no holder is named h9" in cluster.run("recover", "--prefer", "h9", check=False).stderr
     cluster.run("recover", "--prefer", cluster.holders[preferred].id)
     (second if preferred else first).assert_reads_back()
+    assert (cluster.call("GET", histogram).json()["counts"] == of_second) == bool(preferred)
 
 
 def test_no_later_bytes_can_rival_a_block_that_was_written_off(start_cluster: StartCluster) -> None:

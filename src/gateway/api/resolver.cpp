@@ -28,7 +28,8 @@ void require_time_for(AwaitedSummaries summaries, double link_bytes_per_s, const
   if (needed_ms > request.limit_ms) throw NoTime(std::min<double>(needed_ms + 1, kMaxLimitMs));
 }
 
-// Saved frames are compared by this, so it can never change. A copy of the data under another name has the same.
+// Saved frames are compared by this, so it can only grow at its end. A copy of the data under another name has the
+// same.
 std::string identity_of(const ReadyTimestep& timestep) {
   const TimestepFacts& facts = *timestep.facts;
   const Geometry& geometry = facts.geometry;
@@ -38,7 +39,8 @@ std::string identity_of(const ReadyTimestep& timestep) {
   }
   const Fingerprint content =
       timestep.colours ? content_of(std::array{facts.content, timestep.colours->facts->content}) : facts.content;
-  return fmt::format("{:016x}", checksum(std::as_bytes(std::span(place)), content));
+  const std::string voxels = fmt::format("{:016x}", checksum(std::as_bytes(std::span(place)), content));
+  return facts.tree.is_uniform() ? voxels : fmt::format("{}{:016x}", voxels, facts.tree.digest());
 }
 
 }  // namespace
@@ -128,11 +130,12 @@ Async<> Resolver::count(std::shared_ptr<const TimestepFacts> facts, std::shared_
 Async<std::shared_ptr<const ValueHistogram>> Resolver::values_of(std::shared_ptr<const TimestepFacts> facts,
                                                                  Time deadline) {
   const auto loop = co_await asio::this_coro::executor;
-  if (!counts_.contains(facts->key)) {
+  const std::tuple key(facts->key, facts->content, facts->tree.digest());
+  if (!counts_.contains(key)) {
     if (counts_.size() == kMaxKeptHistograms) counts_.clear();
-    spawn(loop, count(facts, counts_[facts->key] = std::make_shared<Count>()));
+    spawn(loop, count(facts, counts_[key] = std::make_shared<Count>()));
   }
-  const std::shared_ptr<Count> counted = counts_.at(facts->key);
+  const std::shared_ptr<Count> counted = counts_.at(key);
   if (!counted->values) co_await counted->ended.wait(deadline);
   co_return counted->values;
 }

@@ -69,7 +69,8 @@ class Resolver {
   DataService& data_;
   asio::thread_pool& workers_;
   UserThreads& threads_;
-  std::map<TimestepKey, std::shared_ptr<Count>> counts_;
+  // With the content and the tree, since a recovery may put a rival's in their place.
+  std::map<std::tuple<TimestepKey, Fingerprint, uint64_t>, std::shared_ptr<Count>> counts_;
 };
 
 // It borrows `values`.

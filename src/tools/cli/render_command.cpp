@@ -104,7 +104,7 @@ Json build_request(const RenderOptions& options, FrameRequest& saved) {
 // other colours only the gateway can tell, unless the saved frame's have gone.
 bool is_of_other_data(const Access& access, const FrameRequest& drawn, const FrameRequest& saved) {
   if (saved.dataset != drawn.dataset || saved.timestep != drawn.timestep || saved.data.empty()) return false;
-  if (colours_of(to_json(saved)) == colours_of(to_json(drawn))) return saved.data != drawn.data;
+  if (colours_of(to_json(saved)) == colours_of(to_json(drawn))) return !drawn.data.starts_with(saved.data);
   try {
     return has_other_data(access, saved);
   } catch (const Fault& fault) {

@@ -79,8 +79,10 @@ KnownHolders known_holders(const Access& access, const std::string& dataset) {
 }
 
 bool has_other_data(const Access& access, const FrameRequest& drawn) {
-  return !drawn.data.empty() &&
-         Client(access).call_json("POST", "/v1/resolve", to_json(drawn)).value("data", drawn.data) != drawn.data;
+  return !drawn.data.empty() && !Client(access)
+                                     .call_json("POST", "/v1/resolve", to_json(drawn))
+                                     .value("data", drawn.data)
+                                     .starts_with(drawn.data);
 }
 
 LeafTree tree_of(const Access& access, const Dataset& dataset, uint32_t timestep) {
