@@ -23,6 +23,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [heavy-sketches](heavy-sketches.md) | Why did a lone user's surfaces have holes? |
 | | [borrowing](borrowing.md) | How does the whole fleet get behind a close view? |
 | | [delivery](delivery.md) | How much time does a PNG need on its way out? |
+| | [closed-surfaces](closed-surfaces.md) | How does a surface stay closed between tiers? |
 | | [blending](blending.md) | Does blending on other nodes pay? |
 | | [pricing](pricing.md) | Which frames get the fleet's time? Plan once, or in waves? |
 | | [floors](floors.md) | Does every frame need a coarse pass first? |
@@ -117,6 +118,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [structure-not-values](structure-not-values.md) | What tells a loader that a file is unfinished? |
 | | [yt-defaults](yt-defaults.md) | What does `from_yt` do when it is told nothing? |
 | | [loading-meshes](loading-meshes.md) | How does a mesh become leaves? |
+| | [whole-outputs](whole-outputs.md) | When is an output finished, and who loads it? |
 | | [numbers-from-leaves](numbers-from-leaves.md) | How are refined datasets read, summed and derived? |
 | | [seeing-a-refined-mesh](seeing-a-refined-mesh.md) | How are bits, parts and meshes checked and shown? |
 | | [small-spherical-cells](small-spherical-cells.md) | How does a star keep its core? |

@@ -1,0 +1,11 @@
+# A half-written output of a mesh was saved
+
+**Found by** a tester, a model.
+
+**How it showed.** An output of Athena++ with half of its blocks written was saved with half of its mass, with or without `--follow`.
+
+**Cause.** The checks for absent chunks and holes lay only on the route of plain files. Following took five quiet seconds for an end.
+
+**Fix.** Every file of an output is checked, by `ingest` and by `from_yt` (`readers/finished.py`). The newest output waits for the next if it is in HDF5 and has a stretch of zeros. See [whole-outputs](../whole-outputs.md).
+
+**Test.** `test_an_unfinished_output_is_refused_on_every_route` and `test_following_waits_out_a_pause`.
