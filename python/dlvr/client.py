@@ -26,7 +26,7 @@ from .redrawing import check_if_recoloured
 from .reduction_call import ShareDone, call_to_make
 from .reductions import Reductions
 from .runs import ingest
-from .series import as_stated, as_volumes, describe, describe_appended, require_chosen_grid_fits
+from .series import as_given, as_stated, as_volumes, describe, describe_appended, require_chosen_grid_fits
 from .slices import Slice, level_for_plane, read_slice
 from .snapshot import snapshot_of
 from .upload import (
@@ -252,6 +252,7 @@ class Client(Reductions):
         saved blocks again (only a sample with compare_all=False), and raises Refused if their values differ.
         `progress` is a bar on standard error, or a function of the blocks saved and the blocks in all.
         """
+        description = as_given(description)
         is_numbered = description.get("timesteps", len(timesteps)) > len(timesteps) or first_timestep > 0
         volumes = as_volumes(timesteps, description, needs_times=not (is_numbered or description.get("beside")))
         dataset = describe(name, volumes, first_timestep, description)
@@ -277,7 +278,7 @@ class Client(Reductions):
         without times, give `first_timestep`. So the same call again adds nothing twice. The description need not be
         repeated. What is given of it, or what the array says of its grid and units, must agree with the dataset's.
         """
-        description |= {} if time is None else {"times": [time]}
+        description = as_given(description) | ({} if time is None else {"times": [time]})
         description = with_time_units(self._gateways, name, description)
         volumes = as_volumes(
             timesteps, description, lambda: times_of(self._gateways, name), needs_times=first_timestep is None

@@ -23,6 +23,10 @@ _UNSIGNED_OR_MARKS = (
     "--fill nan, and --fill=-32767 too if NetCDF has masked any. If they mean no data, name them, as in --fill=-9999. "
     "In Python, that is fill_values=."
 )
+_FILLING_OR_DATA = (
+    "it holds its fill value, {0!r}, which also stands wherever nothing was written. If that means no data, give "
+    "--fill={0!r}, and if it is a true value, --fill nan (or fill_values=)."
+)
 
 
 def text_of(value: object) -> str:
@@ -92,6 +96,7 @@ class Encoding:
     # What may mean no data or be a true value, and the refusal of an array that holds any such.
     doubt: tuple[Encoding, str] | None = None
     is_doubt_final: bool = False  # Such numbers were misread, so the user cannot declare them true.
+    is_doubt_of_gaps: bool = False  # It is only whether all was written, which does not matter in a sparse array.
     presumed_fills: tuple[float, ...] = ()  # NetCDF's own, for as long as that doubt stands.
 
     @classmethod
@@ -121,9 +126,16 @@ class Encoding:
     def is_scaled(self) -> bool:
         return (self.scale, self.offset) != (1, 0)
 
-    def with_fills(self, fills: Sequence[float]) -> Encoding:
+    def with_filling(self, filling: float) -> Encoding:
+        """HDF5 and Zarr put it wherever nothing was written. Unless it is 0, its writer has chosen it."""
+        if self.doubt or filling == 0 or not math.isfinite(filling) or filling in self.fill_values:
+            return self
+        return replace(self, doubt=(Encoding((filling,)), _FILLING_OR_DATA.format(filling)), is_doubt_of_gaps=True)
+
+    def with_fills(self, fills: Sequence[float], sparse: bool = False) -> Encoding:
         """The user's. NaN among them says that what was in doubt is true data."""
-        doubt = None if any(map(math.isnan, fills)) and not self.is_doubt_final else self.doubt
+        is_settled = (any(map(math.isnan, fills)) and not self.is_doubt_final) or (sparse and self.is_doubt_of_gaps)
+        doubt = None if is_settled else self.doubt
         return replace(self, fill_values=(*self.fill_values, *fills), doubt=doubt)
 
     def without_range(self) -> Encoding:

@@ -190,7 +190,7 @@ def colour_dataset(request: Json) -> str | None:
 def warn_of_other_data(answer: Json, asked: str | Json | Frame, stacklevel: int) -> None:
     """Asking for other datasets or another timestep is no surprise. The frames of 0.2.0 do not identify their data."""
     saved = saved_manifest(asked)
-    if not saved or "data" not in saved or answer.get("data", saved["data"]).startswith(saved["data"]):
+    if not saved or "data" not in saved or str(answer.get("data", saved["data"])).startswith(saved["data"]):
         return
     now, then = ((r["dataset"], r["timestep"], colour_dataset(r)) for r in (answer["request"], saved["request"]))
     if now == then:

@@ -27,7 +27,7 @@ from .processes import in_processes, usable_cores
 from .readers.outputs import listed
 from .readers.yt_run import Header, Output, Reading
 from .room import outputs_at_once
-from .series import as_stated, as_volumes, describe, describe_appended, require_chosen_grid_fits
+from .series import as_given, as_stated, as_volumes, describe, describe_appended, require_chosen_grid_fits
 from .tiers import Tiers, shared_zeros
 from .tree import Tree
 from .upload import Progress, Upload, find_dataset, make_room, require_fit, understood
@@ -109,7 +109,7 @@ def ingest(
     **options: Any,
 ) -> list[Json]:
     """See Client.ingest."""
-    reading = _reading(arrays, options := {key: value for key, value in options.items() if value is not None})
+    reading = _reading(arrays, options := as_given(options))
     if not 0 <= part[0] < part[1] or (threads is not None and threads < 1):
         raise BadVolume("a part is I of N, with I from 0 to N - 1, and there is at least one thread")
     if follow and (part[1] > 1 or "times" in options):

@@ -27,6 +27,11 @@ _PART = re.compile(
 )
 
 
+def as_given(options: Json) -> Json:
+    """None stands for an option that was left out."""
+    return {key: value for key, value in options.items() if value is not None}
+
+
 def _bare(stated: Json, volumes: Sequence[Volume]) -> Json:
     """With its lengths and times in the dataset's units. Where none are named, the spacing and the times name them."""
     stated = dict(stated)

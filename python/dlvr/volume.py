@@ -228,7 +228,7 @@ class Volume:
     def _encoding_with(self, fill_values: Sequence[float], scale: float, offset: float) -> Encoding:
         if not (math.isfinite(scale) and scale and math.isfinite(offset)):
             raise BadVolume("the scale must be a finite number other than zero, and the offset finite")
-        own = self.source.encoding.with_fills(fill_values)
+        own = self.source.encoding.with_fills(fill_values, self.sparse)
         return replace(own, scale=own.scale * scale, offset=own.offset * scale + offset)
 
     @property

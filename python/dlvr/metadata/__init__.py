@@ -12,6 +12,7 @@ import numpy as np
 from ..encoding import Encoding, text_of
 from ..errors import BadVolume
 from ..grid import name_axes
+from ..quantities import units_of
 from .backing import gap_finder_of
 from .conventions import interpret
 from .described import Described, Sliceable
@@ -63,11 +64,13 @@ def _of_no_known_library(array: Sliceable) -> Described:
             "file's own variable, or dlvr.open_volume(FILE)."
         )
     attributes = dict(getattr(array, "attrs", {}))
+    inner = array.data if isinstance(array, np.ma.MaskedArray) else getattr(array, "_meta", None)  # That is Dask's.
+    units = getattr(array, "units", getattr(array, "unit", None) or units_of(inner))
     found = Described(
         array,
         Encoding.of(attributes, np.dtype(array.dtype)),
         field=text_of(getattr(array, "name", None) or "").rpartition("/")[2],
-        units=text_of(attributes.get("units", getattr(array, "units", getattr(array, "unit", None) or ""))),
+        units=text_of(attributes.get("units", units)),
     )
     if isinstance(names := getattr(array, "dims", None) or getattr(array, "dimensions", None), tuple):
         name_axes(found.axes, [str(name) for name in names])

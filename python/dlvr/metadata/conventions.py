@@ -47,7 +47,16 @@ def interpret(variable: Variable, order: str | None) -> Described:
         for axis in found.axes if len(axes) > 3 else ():
             if axis.times is not None and axis.role in ("t", ""):
                 axis.time_units = axis.time_units or time_units_around(variable)
+                axis.times = _without_unwritten(axis.times)
     return found
+
+
+def _without_unwritten(times: npt.NDArray[Any]) -> npt.NDArray[Any]:
+    """A zero that follows a later time, among times that otherwise rise, has not been written."""
+    others = times[np.isfinite(times) & (times != 0)]
+    if len(others) < 2 or np.any(np.diff(others) <= 0):
+        return times
+    return np.where((times == 0) & (np.fmax.accumulate(times) > 0), np.nan, times)
 
 
 def _encoding_of(variable: Variable) -> Encoding:

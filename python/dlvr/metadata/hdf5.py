@@ -225,6 +225,20 @@ def _with_records(scale: Variable, count: int) -> Variable:
     return replace(scale, array=scale.array[:count])
 
 
+def _as_far_as_written(array: Any) -> Variable:
+    """A time or a coordinate that has no storage is NaN, and not 0."""
+    variable = _variable(array)
+    if array.ndim > 1 or array.dtype.kind not in "fiu" or array.is_virtual or array.external or not array.size:
+        return variable
+    is_absent = np.full(array.shape, not array.id.get_storage_size())
+    if array.chunks and _absent_chunk(array, [slice(0, len(array))]):
+        for first in range(0, len(array), side := array.chunks[0]):
+            is_absent[first : first + side] = bool(_absent_chunk(array, [slice(first, first + 1)]))
+    if not is_absent.any():
+        return variable
+    return replace(variable, array=np.where(is_absent, np.nan, variable.values()), encoding=Encoding)
+
+
 def _groups_around(array: Any) -> list[Any]:
     """Innermost first."""
     groups = [array.parent] if array.name else []
@@ -247,14 +261,15 @@ def _variable(array: Any, around_link: Sequence[Any] = ()) -> Variable:
             if isinstance(other, h5py.Dataset) and other.shape is not None:
                 is_bare = is_bare_dimension(other)
                 if not is_bare and len(scales) > 3 and other is scales[0] and other.maxshape == (None,):
-                    return _with_records(_variable(other), len(array))
-                return None if is_bare else _variable(other)
+                    return _with_records(_as_far_as_written(other), len(array))
+                return None if is_bare else _as_far_as_written(other)
         return None
 
     def encoding() -> Encoding:
         # HDF5's own fill value is only what unwritten chunks read as, often a true zero, unless it is NetCDF's default.
         unwritten = [fill for fill in netcdf_default_fill(array.attrs, array.dtype) if fill == float(array.fillvalue)]
-        return Encoding.of(array.attrs, array.dtype, unwritten)
+        found = Encoding.of(array.attrs, array.dtype, unwritten)
+        return found if "_NCProperties" in array.file.attrs else found.with_filling(float(array.fillvalue))
 
     above = [group.attrs for group in groups]
     return Variable(array, _last_part(array), names, array.attrs, encoding, find, above, array.file.filename, place)

@@ -71,7 +71,10 @@ class Variable:
         return agreed(role_of(self.name, is_axis=False), *signs)
 
     def values(self, key: Any = ...) -> npt.NDArray[Any]:
-        return self.encoding().decode(self.array[key])
+        """As times or coordinates, where a chosen fill value is never a true one."""
+        encoding = self.encoding()
+        fillings = encoding.doubt[0].fill_values if encoding.doubt and encoding.is_doubt_of_gaps else ()
+        return encoding.with_fills(fillings).decode(self.array[key])
 
     def extent(self, coordinates: npt.NDArray[Any], *, are_edges: bool = False) -> Extent:
         units, positive = self.units, self.text("positive").lower()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import copy
 import functools
 import math
 import struct
@@ -55,8 +56,10 @@ def _has_library_2(array: Any) -> bool:
 
 def _keys_in_library_2(array: Any, index: tuple[int, ...]) -> Iterator[str]:
     """Those under which the chunk is stored: one, or none."""
-    keys = (str(PurePosixPath(array.path, separator.join(map(str, index)) or "0")) for separator in "./")
-    return (key for key in keys if key in array.chunk_store)
+    if (key := array._chunk_key(index or (0,))) in array.chunk_store:
+        yield key
+    elif str(PurePosixPath(array.path, "/".join(map(str, index)))) in array.chunk_store:
+        raise BadVolume('its chunks lie in nested folders, so add "dimension_separator": "/" to its .zarray')
 
 
 def _chunks_in_shard(array: Any, shard: tuple[int, ...]) -> npt.NDArray[np.bool_]:
@@ -115,6 +118,9 @@ def _require_whole_blosc(array: Any, index: tuple[int, ...]) -> None:
 
 def _guarded(array: Any) -> LazyArray:
     """zarr trusts a shard's index, and Blosc a chunk's header. Neither notices that the rest is cut short."""
+    if _has_library_2(array) and array.fill_value is None and array.dtype.kind in "fiu":
+        array = copy.copy(array)
+        array._fill_value = 0  # As in zarr 3, which leaves out a chunk of times or coordinates that is 0.
     compressors = [array.compressor] if _has_library_2(array) else array.compressors
     require_whole: Callable[[tuple[int, ...]], object]
     if getattr(array, "shards", None):
@@ -193,7 +199,9 @@ def _encoding(array: Any) -> Encoding:
     if marks_missing and array.fill_value == 0:
         return replace(Encoding.of(marks, array.dtype), doubt=(Encoding((0,)), _ZERO_OR_NO_DATA))
     own = Encoding.of(marks, array.dtype)
-    return replace(own, fill_values=(*own.fill_values, float(array.fill_value))) if marks_missing else own
+    if marks_missing:
+        return replace(own, fill_values=(*own.fill_values, float(array.fill_value)))
+    return own.with_filling(float(array.fill_value or 0))
 
 
 def _variable(array: Any) -> Variable:

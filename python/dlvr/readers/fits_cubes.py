@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import bz2
+import contextlib
 import gzip
 import lzma
+import math
 import re
 import warnings
 import zlib
@@ -27,6 +29,10 @@ _USUAL_BLANK = 1 - (1 << 31)
 _SPECTRAL_KINDS = "FREQ", "ENER", "WAVN", "VRAD", "WAVE", "VOPT", "ZOPT", "AWAV", "VELO", "BETA", "FELO"
 _TIME_SCALES = "UTC", "TAI", "IAT", "TT", "TDT", "ET", "UT1", "UT", "GMT", "GPS", "TCG", "TCB", "TDB", "LOCAL"
 _OF_AXES = re.compile(r"(NAXIS|CTYPE|CUNIT|CRVAL|CRPIX|CDELT|CROTA|P[VS](?=\d+_)|PC|CD)(\d+)(?:_(\d+))?")
+_NUMBERS_OF_AXES = re.compile(r"(CRVAL|CRPIX|CDELT)\d+|(PC|CD)\d+_\d+")
+_INHERITED = re.compile(
+    r"BUNIT|BTYPE|TIME(UNIT|OFFS)?|(M?JD|DATE)REF.?|DATE-OBS|(CTYPE|CUNIT|CRVAL|CRPIX|CDELT|CROTA)\d+|(PC|CD)\d+_\d+"
+)
 
 UNPACKERS: dict[bytes, Any] = {b"\x1f\x8b": gzip.open, b"BZh": bz2.open, b"\xfd7zXZ": lzma.open}
 
@@ -101,7 +107,7 @@ def _is_time(header: Any, n: int) -> bool:
 
 
 def _renumbered(header: Any, order: list[int]) -> Any:
-    """With the axes that `order` lists as 1, 2, 3 and so on."""
+    """With the axes that `order` lists as 1, 2, 3 and so on. Its cards are new: WCS misreads exponents with D."""
     new = {str(old): str(n) for n, old in enumerate(order, 1)}
     cards = []
     for key, value in header.items():
@@ -166,7 +172,7 @@ def _place_first_three(found: Described, header: Any) -> None:
             header[f"CD{n}_{n}"] = header.get(f"CDELT{n}", 1.0)
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")
-        world = WCS(header, naxis=3, fix=False)
+        world = WCS(_renumbered(header, [1, 2, 3]), naxis=3, fix=False)
         matrix = world.pixel_scale_matrix
     start = world.wcs.crval + matrix @ (0.5 - world.wcs.crpix)
     axes = axes_along(start, matrix.T, [str(header.get(f"CUNIT{n}", "")).strip() for n in (1, 2, 3)])
@@ -229,6 +235,21 @@ def _group_of(name: str, number: int, earlier: list[str]) -> str:
     return f"extension{number}" if name in earlier or (earlier and name == "PRIMARY") else name
 
 
+def _whole_header(hdu: Any, primary: Any) -> Any:
+    """With what it inherits. Raises BadVolume for an axis's number that is none, which WCS would take for 1."""
+    from astropy.io.fits import VerifyError
+
+    header = hdu.header.copy()
+    if header.get("INHERIT") is True:
+        header.extend([card for card in primary.header.cards if _INHERITED.fullmatch(card.keyword)], unique=True)
+    for key in filter(_NUMBERS_OF_AXES.fullmatch, list(header)):
+        with contextlib.suppress(VerifyError):
+            if isinstance(header[key], int | float) and math.isfinite(header[key]):
+                continue
+        raise BadVolume(f"its card {key} is not a number. Correct it, or remove it.")
+    return header
+
+
 def read_fits(path: Path) -> dict[str, Described]:
     from astropy.io import fits
 
@@ -247,9 +268,8 @@ def read_fits(path: Path) -> dict[str, Described]:
             raise BadVolume(f"it is no whole FITS file ({error}). Unpack any other compressed format first.") from error
         wrong_checksums = _units_with_wrong_checksums(path)
         for number, hdu in enumerate(hdus):
-            header = hdu.header.copy()
-            if hdu.is_image and header["NAXIS"] >= 3:
-                stored = hdu.data
+            if hdu.is_image and hdu.header["NAXIS"] >= 3:
+                header, stored = _whole_header(hdu, hdus[0]), hdu.data
                 if isinstance(hdu, fits.CompImageHDU):
                     stored = _without_blanks(stored, path, number)
                 elif not unpack:

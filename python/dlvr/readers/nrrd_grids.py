@@ -5,7 +5,7 @@ from __future__ import annotations
 import gzip
 import io
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 
@@ -16,12 +16,20 @@ from ..metadata.described import Described
 from .raw_array import RawArray
 from .vtk_grids import is_last_number_whole
 
+_SPACED_NAMES = (
+    *(b"space " + word for word in (b"dimension", b"directions", b"origin", b"units")),
+    *(b"axis mins", b"axis maxs", b"old min", b"old max", b"data file", b"line skip", b"byte skip"),
+    *(b"sample units", b"block size", b"measurement frame"),
+)
+_USUAL_NAMES = {name.replace(b" ", b""): name for name in _SPACED_NAMES} | {b"centers": b"centerings"}
+_FIELDS_OF_WORDS = b"centerings", b"kinds", b"encoding", b"endian", b"type", b"space"
+
 
 def _axis(header: dict[str, Any], number: int, *, has_no_steps: bool = False) -> Axis:
     """By the fields that have one entry for each axis. NRRD's default is that values lie in cells."""
 
-    def entry(*names: str, absent: Any = np.nan) -> Any:
-        return next((header[name][number] for name in names if name in header), absent)
+    def entry(name: str, absent: Any = np.nan) -> Any:
+        return header[name][number] if name in header else absent
 
     def in_space(name: str, absent: Any) -> Any:
         kinds = enumerate(header.get("kinds", [""] * len(header["sizes"])))
@@ -30,8 +38,8 @@ def _axis(header: dict[str, Any], number: int, *, has_no_steps: bool = False) ->
 
     name = entry("labels", absent="")
     role = "t" if entry("kinds") == "time" else role_of(name)
-    low, high, step = entry("axis mins", "axismins"), entry("axis maxs", "axismaxs"), entry("spacings")
-    at_nodes = entry("centerings", "centers") == "node"
+    low, high, step = entry("axis mins"), entry("axis maxs"), entry("spacings")
+    at_nodes = entry("centerings") == "node"
     if not np.isfinite(step):
         step = (high - low) / max(header["sizes"][number] - at_nodes, 1)
     size = header["sizes"][number]
@@ -72,7 +80,7 @@ def _find_time(found: Described, header: dict[str, Any]) -> None:
 
 def _encoding(header: dict[str, Any], dtype: np.dtype[Any]) -> Encoding:
     """Quantizing gives each integer an equal share of the old range, and it stands for the middle of that."""
-    low, high = (header.get(f"old {end}", header.get(f"old{end}", np.nan)) for end in ("min", "max"))
+    low, high = (header.get(f"old {end}", np.nan) for end in ("min", "max"))
     if dtype.kind not in "iu" or not np.isfinite([low, high]).any():
         return Encoding()
     if not np.isfinite(high - low):
@@ -93,6 +101,19 @@ def _require_ended_text(path: Path) -> None:
             )
 
 
+def _usual_lines(file: BinaryIO) -> list[bytes]:
+    """Of its header. Names and words ignore case, and names spaces too, but pynrrd knows one spelling of each."""
+    lines = []
+    while (line := file.readline()).strip():
+        name, colon, value = line.partition(b": ")
+        if colon and b":=" not in name and not name.startswith(b"#"):
+            bare = name.lower().replace(b" ", b"")
+            name = _USUAL_NAMES.get(bare, bare)
+            line = name + colon + (value.lower() if name in _FIELDS_OF_WORDS else value)
+        lines.append(line)
+    return lines
+
+
 def _read(path: Path) -> tuple[Any, dict[str, Any], Path]:
     """The values, the header and the values' file. pynrrd would skip bytes both before and after it decompresses."""
     import bz2  # Some builds of Python lack it.
@@ -100,15 +121,15 @@ def _read(path: Path) -> tuple[Any, dict[str, Any], Path]:
     import nrrd
 
     with path.open("rb") as file:
-        header = nrrd.read_header(file)
-        values_path = path.parent / header.get("data file", header.get("datafile", path.name))
-        skip = header.get("byteskip", header.get("byte skip", 0))
+        header = nrrd.read_header(_usual_lines(file))
+        values_path = path.parent / header.get("data file", path.name)
+        skip = header.get("byte skip", 0)
         if header.get("encoding") not in ("gzip", "gz", "bzip2", "bz2") or skip == 0 or skip < -1:
             return nrrd.read_data(header, file, str(path), index_order="C"), header, values_path
         start = file.tell() if values_path == path else 0
     with values_path.open("rb") as file:
         file.seek(start)
-        for _ in range(header.get("lineskip", header.get("line skip", 0))):
+        for _ in range(header.get("line skip", 0)):
             file.readline()
         plain = io.BytesIO((gzip if header["encoding"].startswith("gz") else bz2).decompress(file.read()))
     layout = {key: header[key] for key in ("type", "endian", "dimension", "sizes") if key in header}
@@ -120,7 +141,7 @@ def _read(path: Path) -> tuple[Any, dict[str, Any], Path]:
 
 def read_nrrd(path: Path) -> dict[str, Described]:
     array, header, values_path = _read(path)
-    if header["encoding"].lower() in ("ascii", "text", "txt"):
+    if header["encoding"] in ("ascii", "text", "txt"):
         _require_ended_text(values_path)
     others = set(header.get("kinds", [])) - {"domain", "space", "time", "stub", "scalar", "list", "???", "none"}
     if others:
@@ -141,11 +162,11 @@ def read_nrrd(path: Path) -> dict[str, Described]:
         irregularity = "" if placed else TURNED
         for number, axis in zip(steps, placed or [], strict=False):
             axes[number] = axis
-    field, units = header.get("content", ""), header.get("sample units", header.get("sampleunits", "")).strip('"')
+    field, units = header.get("content", ""), header.get("sample units", "").strip('"')
     found = Described(array, _encoding(header, array.dtype), axes[::-1], irregularity, field=field, units=units)
     _find_time(found, header)
     found.other_files = [str(values_path)]
-    if header["encoding"].lower() == "raw":
+    if header["encoding"] == "raw":
         offset = values_path.stat().st_size - array.nbytes
         found.find_gap = RawArray(values_path, offset, array.shape, array.dtype).find_gap
     return {"": found}

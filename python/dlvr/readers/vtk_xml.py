@@ -2,18 +2,27 @@
 
 from __future__ import annotations
 
+import base64
+import functools
+import itertools
+import math
+import mmap
 import os
 import re
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 from xml.etree import ElementTree
+
+import numpy as np
 
 from ..errors import BadVolume
 
 _END = b"</VTKFile>"
 _SEARCHED_BYTES = 4096
 _PIECE_BYTES = 1 << 20
+_SLACK_BYTES = 8  # Some writers count the count itself.
 
 # Fortran's E format leaves out the E of an exponent with three digits. VTK reads that as two numbers.
 _BARE_EXPONENT = re.compile(r"\.\d+[-+]\d{3}(?![\w.])")
@@ -48,9 +57,59 @@ def _require_end(path: Path) -> None:
             )
 
 
+def _start_of_appended(file: BinaryIO) -> tuple[int, bool]:
+    """Where its arrays' offsets count from, and whether they are in base64."""
+    with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as text:
+        tag = text.find(b"<AppendedData")
+        start = text.find(b"_", text.find(b">", tag)) + 1
+        return start, b"base64" in text[tag:start]
+
+
+def _stored_bytes(root: ElementTree.Element, head: bytes, is_base64: bool) -> int:
+    """By the counts before an array's values. Compressed ones have those of its pieces, of one, and of the last."""
+    word = np.dtype("u8" if root.get("header_type") == "UInt64" else "u4")
+    word, count = (
+        word.newbyteorder(">" if root.get("byte_order") == "BigEndian" else "<"),
+        3 if root.get("compressor") else 1,
+    )
+    if is_base64:
+        head = base64.b64decode(b"".join(head.split())[: 4 * math.ceil(count * word.itemsize / 3)] + b"==")
+    if len(head) < count * word.itemsize:
+        return 0
+    counts = np.frombuffer(head, word, count).tolist()
+    return int(counts[0] if count == 1 else (counts[0] - 1) * counts[1] + (counts[2] or counts[1]))
+
+
+def _require_no_surplus(path: Path, root: ElementTree.Element) -> None:
+    """VTK reads as many values as the extent has, so those of another type or place would be scrambled."""
+    with path.open("rb") as file:
+        appended = functools.cache(lambda: _start_of_appended(file))
+        for piece, place in itertools.product(root.findall("*/Piece[@Extent]"), ("PointData", "CellData")):
+            cells = np.diff(np.array(piece.attrib["Extent"].split(), np.int64).reshape(-1, 2)).ravel()
+            tuples = math.prod((cells + 1 if place == "PointData" else np.maximum(cells, 1)).tolist())
+            for array in piece.findall(f"{place}/DataArray"):
+                if not (bits := re.fullmatch(r"(?:U?Int|Float)(\d+)", array.get("type", ""))):
+                    continue
+                width, wanted = int(bits[1]) // 8, tuples * int(array.get("NumberOfComponents") or 1)
+                if array.get("format") == "ascii":
+                    stored = sum(1 for _ in re.finditer(r"\S+", array.text or ""))
+                elif array.get("format") == "appended":
+                    file.seek(appended()[0] + int(array.get("offset", 0)))
+                    stored = (_stored_bytes(root, file.read(_SEARCHED_BYTES), appended()[1]) - _SLACK_BYTES) // width
+                else:
+                    head = (array.text or "")[:_SEARCHED_BYTES].encode()
+                    stored = (_stored_bytes(root, head, is_base64=True) - _SLACK_BYTES) // width
+                if stored > wanted:
+                    raise BadVolume(
+                        f"{array.get('Name')} in {path.name} has more than the {wanted} values of its extent. Check "
+                        f"its type, and whether it is {place}."
+                    )
+
+
 def _checked_structure(path: Path) -> ElementTree.Element:
     _require_end(path)
     root = _structure(path)
+    _require_no_surplus(path, root)
     for array in root.iter("DataArray"):
         if array.get("format") == "ascii":
             require_plain_numbers("".join(array.itertext()))

@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "common/base/fault.h"
+
 namespace dlvr {
 namespace {
 
@@ -49,6 +51,23 @@ bool has_some_times_of(const Dataset& neighbour, const JsonField& description) {
   return true;
 }
 
+// An array that takes its grid from a neighbour most likely lies in its file as that one's did. A bare one beside a
+// named field has more likely been computed from that one's voxels.
+void require_turned_alike(const Dataset& neighbour, const JsonField& description) {
+  const auto stated = description.find("conversion");
+  if (!stated || !neighbour.conversion || description.find("spacing")) return;
+  const Conversion &theirs = *neighbour.conversion, ours = conversion_from_json(*stated);
+  if (theirs.turned_by_file || ours.turned_by_file || (ours.field.empty() && !theirs.field.empty())) return;
+  std::string turning;
+  if (theirs.transposed && !ours.transposed) turning = theirs.axes.empty() ? "other --axes" : "--axes " + theirs.axes;
+  if (theirs.flipped != ours.flipped)
+    turning += (turning.empty() ? "" : " and ") + ("a negative --spacing along " + theirs.flipped);
+  if (turning.empty()) return;
+  throw Fault(FaultKind::bad_input, "bad_request",
+              "beside: " + neighbour.name + " was loaded with " + turning +
+                  ". Give the same for this array. If it needs no turning, say so by giving its --spacing.");
+}
+
 }  // namespace
 
 Dataset dataset_from_json(const std::string& name, const Json& json) {
@@ -86,6 +105,7 @@ Dataset dataset_from_json(const std::string& name, const Json& json) {
 }
 
 Json completed_from(Dataset neighbour, Json description) {
+  require_turned_alike(neighbour, JsonField(description));
   const size_t timesteps = JsonField(description)["timesteps"].integer(1, kMaxTimesteps);
   if (has_some_times_of(neighbour, JsonField(description))) description.erase("times");
   const bool takes_times = !JsonField(description).find("times") && neighbour.times.size() >= timesteps;

@@ -108,8 +108,11 @@ void add_mesh_options(CLI::App& command, bool& is_refined) {
 
 void ingest(IngestOptions& options) {
   std::error_code ignored;
-  const bool is_folder = std::filesystem::is_directory(options.files.front(), ignored);  // A plotfile, or Zarr.
-  if (is_folder || options.is_refined || options.arrays.size() > 1) hand_over_to_python();
+  const std::filesystem::path first = options.files.front();
+  const auto has = [&](const char* name) { return std::filesystem::exists(first / name, ignored); };
+  const bool is_zarr = has("zarr.json") || has(".zarray") || has(".zgroup");
+  const bool is_plotfile = std::filesystem::is_directory(first, ignored) && !is_zarr;
+  if (is_plotfile || options.is_refined || options.arrays.size() > 1) hand_over_to_python();
   if (!options.arrays.empty()) options.read.array = options.arrays[0];
   options.upload.hand_over_place(options.read.origin, options.read.spacing);
   if (!options.shape.empty()) {

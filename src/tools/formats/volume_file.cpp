@@ -69,7 +69,9 @@ std::string ReadOptions::flipped() const {
 }
 
 bool needs_python(const std::filesystem::path& path, const ReadOptions& options) {
-  return !options.raw_shape && (!is_npy(path) || options.first_axis_is_time || !options.assembly.empty());
+  std::error_code ignored;
+  return !options.raw_shape && (std::filesystem::is_directory(path, ignored) || !is_npy(path) ||
+                                options.first_axis_is_time || !options.assembly.empty());
 }
 
 std::unique_ptr<StoredArray> open_volume_file(const std::filesystem::path& path, const ReadOptions& options) {
