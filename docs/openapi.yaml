@@ -137,7 +137,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
     put:
       summary: Create a dataset (write rights)
-      parameters: [{$ref: "#/components/parameters/as_of"}]
+      parameters: [{$ref: "#/components/parameters/as_of"}, {$ref: "#/components/parameters/dataset_id"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Dataset"}}}
@@ -146,6 +146,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
     delete:
       summary: Delete a dataset (admin rights)
+      description: It needs dataset_id or as_of, and is otherwise a 400, unpinned.
       parameters: [{$ref: "#/components/parameters/as_of"}, {$ref: "#/components/parameters/dataset_id"}]
       responses: &done
         "200": {$ref: "#/components/responses/Done"}
@@ -153,7 +154,10 @@ paths:
   /v1/datasets/{name}/derive:
     post:
       summary: Have the holders work out and save a dataset from others (write rights)
-      parameters: [{$ref: "#/components/parameters/name"}]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/as_of"
+        - $ref: "#/components/parameters/dataset_id"
       requestBody:
         required: true
         content:
@@ -176,7 +180,10 @@ paths:
   /v1/datasets/{name}/copy:
     post:
       summary: Have the holders copy every saved block of another dataset into this new one (write rights)
-      parameters: [{$ref: "#/components/parameters/name"}]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/as_of"
+        - $ref: "#/components/parameters/dataset_id"
       requestBody:
         required: true
         content:
@@ -197,7 +204,10 @@ paths:
   /v1/datasets/{name}/timesteps:
     post:
       summary: Add timesteps at a dataset's end, unless it has them (write rights)
-      parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/dataset_id"}]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/as_of"
+        - $ref: "#/components/parameters/dataset_id"
       requestBody:
         required: true
         content:
@@ -251,6 +261,7 @@ paths:
     put:
       summary: Save a refined timestep's tree, before any of its blocks (write rights)
       description: The same tree again is harmless, and another is a 409.
+      parameters: [{$ref: "#/components/parameters/as_of"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Tree"}}}
@@ -339,6 +350,7 @@ paths:
     put:
       summary: Save a block on three holders in three groups (write rights)
       parameters:
+        - $ref: "#/components/parameters/as_of"
         - &crc32 {name: crc32, in: query, description: A body with another CRC-32 is refused., schema: {type: integer}}
       requestBody:
         required: true
@@ -350,6 +362,7 @@ paths:
     put:
       summary: Save the box of up to 512 blocks between two corner blocks (write rights)
       parameters:
+        - $ref: "#/components/parameters/as_of"
         - {name: last, in: path, required: true, schema: {type: integer, minimum: 0}}
         - *crc32
       requestBody:

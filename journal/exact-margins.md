@@ -19,7 +19,7 @@ A volume that was rounded piece by piece has been drawn so far, and must still b
 
 My first guess was to be exact wherever every block has a digest. But a recovery or a copy reads the blocks again and gives them all one, so an old timestep would have stopped being drawn after a loss of the catalog.
 
-So the dataset's record says how many of its first timesteps an earlier release described. A record without that field means all of them. Holders' notes carry the record, a copy inherits the count, and timesteps appended later are exact. The price is that a timestep which an earlier release described but left empty keeps the tolerance.
+So the dataset's record says how many of its first timesteps an earlier release described. A record without that field means all of them. Holders' notes carry the record, a copy inherits the count, and timesteps appended later are exact. The price is that a timestep which an earlier release described but left empty keeps the tolerance. That was [ended later](bugs/empty-old-timestep-takes-false-margins.md).
 
 ## Our own loaders must be exact
 

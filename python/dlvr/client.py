@@ -34,6 +34,7 @@ from .upload import (
     Upload,
     call_patiently,
     compare_repeated,
+    create_dataset,
     find_dataset,
     make_room,
     times_of,
@@ -167,9 +168,13 @@ class Client(Reductions):
 
     def value(self, name: str, point: Triple, *, timestep: int | None = None, level: int = 0) -> float:
         """The value of the voxel that holds a point (x, y, z), or NaN where there is no data."""
-        timestep = _first_ready(self.dataset(name)) if timestep is None else timestep
-        point = as_lengths(self.dataset(name), point, "the point") if units_of(point) else point
-        path = timestep_path(name, timestep, "value", at=point, level=level)
+        same = {}
+        if timestep is None or units_of(point):
+            dataset = self.dataset(name)
+            timestep = _first_ready(dataset) if timestep is None else timestep
+            point = as_lengths(dataset, point, "the point") if units_of(point) else point
+            same = {"dataset_id": dataset["id"]}
+        path = timestep_path(name, timestep, "value", at=point, level=level, **same)
         value = json.loads(self._gateways.call_for_bytes("GET", path, timeout_s=READ_TIMEOUT_S))["value"]
         return math.nan if value is None else float(value)
 
@@ -257,7 +262,7 @@ class Client(Reductions):
         volumes = as_volumes(timesteps, description, needs_times=not (is_numbered or description.get("beside")))
         dataset = describe(name, volumes, first_timestep, description)
         snapshots = [snapshot_of(volume, dataset["block"]) for volume in volumes]
-        dataset = call_patiently(self._gateways, "PUT", dataset_path(name), as_stated(dataset, description))
+        dataset = create_dataset(self._gateways, name, as_stated(dataset, description))
         if dataset["block"] != snapshots[0].block:
             snapshots = [snapshot_of(volume, dataset["block"]) for volume in volumes]
         return Upload(self._gateways, dataset, progress).run(dict(enumerate(snapshots, first_timestep)), compare_all)
@@ -345,7 +350,9 @@ class Client(Reductions):
 
     def move(self, name: str, *, beside: str) -> Json:
         """Moves a saved dataset to another's holders, in the background, as if it had been uploaded beside that."""
-        return call_patiently(self._gateways, "PUT", dataset_path(name), self.dataset(name) | {"beside": beside})
+        dataset = self.dataset(name)
+        path = f"{dataset_path(name)}?dataset_id={dataset['id']}"
+        return call_patiently(self._gateways, "PUT", path, dataset | {"beside": beside})
 
     def close(self) -> None:
         self._gateways.close()

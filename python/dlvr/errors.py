@@ -2,10 +2,16 @@
 
 from __future__ import annotations
 
+import re
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from .frame import Frame
+
+
+def printable(text: str) -> str:
+    """Others' text, which can then neither command a terminal nor begin a line."""
+    return re.sub(r"[\x00-\x1f\x7f-\x9f]", lambda found: f"\\x{ord(found[0]):02x}", text)
 
 
 class DlvrError(Exception):
@@ -16,10 +22,11 @@ class Refused(DlvrError):
     """A gateway said no. `status` is the HTTP status, or None on a stream."""
 
     def __init__(self, refusal: dict[str, Any], status: int | None = None) -> None:
-        super().__init__(refusal.get("message", "refused"))
+        super().__init__(printable(refusal.get("message", "refused")))
         self.status = status
         self.reason: str = refusal.get("reason", "")
         self.retry_limit_ms: int | None = refusal.get("retry_limit_ms")
+        self.revision: int | None = refusal.get("revision")
 
     @property
     def lacks_catalog(self) -> bool:

@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 from tqdm.auto import tqdm
 
+from .changes import as_of_now
 from .errors import MissingBlocksWarning, Refused, Unreachable
 from .frame import Json
 from .gateways import LONGEST_ROUND_TRIP_S, Gateways, OnLine, dataset_path, to_json
@@ -186,17 +187,20 @@ def _post_in_rounds(
 def call_to_make(gateways: Gateways, name: str, how: str, request: Json, progress: bool | ShareDone) -> Json:
     """Has the holders make a dataset, and gives its description. `how` is "derive" or "copy"."""
     saved: Json = {}
+    begun: list[str] = []  # Another gateway may only carry on with this dataset.
     with _showing(name, progress) as show:
 
         def take(text: bytes) -> None:
             line = json.loads(text)
             if line["status"] == "refused":
                 raise Refused(line, line["http_status"])
+            if "dataset_id" in line:
+                begun.append(f"?dataset_id={line['dataset_id']}")
             saved.update(line.get("dataset", {}))
             show(line.get("done", 1.0))
 
         body, path = to_json(request | {"progress": True}).encode(), f"{dataset_path(name)}/{how}"
-        _post_in_rounds(gateways, path, body, take, lambda: len(saved))
+        as_of_now(lambda now: _post_in_rounds(gateways, path + (begun or [now])[0], body, take, lambda: len(saved)))
     if not saved:
         raise Unreachable("the gateway's answer broke off")
     return saved

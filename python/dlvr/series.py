@@ -327,8 +327,10 @@ def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: 
 
 
 def as_stated(dataset: Json, stated: Json) -> Json:
-    """Beside another dataset, the gateway takes the block from that one."""
-    return dataset | {"block": None} if stated.get("beside") and "block" not in stated else dataset
+    """Beside another dataset, the gateway takes the block from that one. It would take `refined` too."""
+    if not stated.get("beside"):
+        return dataset
+    return {"refined": False} | dataset | ({} if "block" in stated else {"block": None})
 
 
 def require_chosen_grid_fits(volume: Volume, request: Json, dataset: Json) -> None:

@@ -18,7 +18,8 @@ from typing import Any, TypeVar
 import numpy as np
 from tqdm.auto import tqdm
 
-from .errors import BadSetup, DlvrError, Refused, Unreachable
+from .changes import as_of_now
+from .errors import BadSetup, DlvrError, Refused, Unreachable, printable
 from .frame import Json
 from .gateways import USUAL_TIMEOUT_S, Gateways, dataset_path
 from .leaves import LeafSnapshot
@@ -68,6 +69,10 @@ def call_patiently(gateways: Gateways, method: str, path: str, body: object = No
     return dict(_patiently(lambda: gateways.call(method, path, body)))
 
 
+def create_dataset(gateways: Gateways, name: str, description: Json) -> Json:
+    return as_of_now(lambda query: call_patiently(gateways, "PUT", dataset_path(name) + query, description))
+
+
 def find_dataset(gateways: Gateways, name: str, *, may_be_new: bool) -> Json | None:
     try:
         return call_patiently(gateways, "GET", dataset_path(name))
@@ -92,7 +97,7 @@ def make_room(gateways: Gateways, request: Json, new_dataset: Json | None, name:
     """Appends timesteps to a dataset, which it first creates if it is new. Gives it, with `first_timestep`."""
     try:
         if new_dataset:
-            call_patiently(gateways, "PUT", dataset_path(name), new_dataset)
+            create_dataset(gateways, name, new_dataset)
     except Refused as refusal:
         if refusal.reason != "dataset_exists":  # Another loader came first.
             raise
@@ -160,7 +165,7 @@ def understood(dataset: Json, volume: Volume, timesteps: Sequence[int]) -> str:
         if volume.source.refinement
         else f"axes {volume.orientation}"
     )
-    return (
+    return printable(
         f"{dataset['name']}: {voxels}, in {dataset['units'] or 'no units'}; {layout}; "
         f"{lengths('origin', 0)}; {lengths('spacing', 1)}; {times}"
     )

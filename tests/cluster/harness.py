@@ -257,8 +257,12 @@ class Cluster:
     def call(
         self, method: str, path: str, body: bytes | Json | None = None, *, gateway: int = 0, token: str | None = None
     ) -> Answer:
+        """A deletion that is refused for not saying what it means is repeated as the refusal advises."""
         data = json.dumps(body).encode() if isinstance(body, dict) else body
-        return http_call(self.gateways[gateway].url, method, path, data, self.token if token is None else token)
+        answer = http_call(self.gateways[gateway].url, method, path, data, self.token if token is None else token)
+        if answer.status == 400 and (pin := re.search(rb"add (\?\w+=\w+) for the present one", answer.body)):
+            return self.call(method, path + pin[1].decode(), body, gateway=gateway, token=token)
+        return answer
 
     def revoked(self, gateway: Node | None = None) -> list[str]:
         """The holders that the gateway has shut out, as at the end of their drains."""

@@ -59,7 +59,7 @@ def without(message: bytes, number: int) -> bytes:
     return kept
 
 
-def connect(to: Node, keys_of: Node | None, version: str = "dlvr/7") -> ssl.SSLSocket:
+def connect(to: Node, keys_of: Node | None, version: str = "dlvr/8") -> ssl.SSLSocket:
     context = ssl.create_default_context(cafile=Path(to.config["keys_dir"]) / "cluster-ca.pem")
     context.check_hostname = False
     context.set_alpn_protocols([version])

@@ -14,11 +14,16 @@ from pathlib import Path
 import numpy as np
 
 from harness import Cluster, temporary_cluster, wait_for
+from leaves import Leaves, towards_the_corner
 from uploads import MARGIN, block_bytes_on
 
 BLOCK = 16
 GRID = (2, 3, 9)  # z, y, x. Long enough for all three sets of regions.
 DRAINED, DRAINING = "h5", "h4"  # In the archives from 0.3.0 on.
+
+
+def mesh_of(cluster: Cluster, name: str = "mesh") -> Leaves:
+    return Leaves(cluster, towards_the_corner(2), name, shape=(18, 2, 2))
 
 
 def fill(cluster: Cluster, kept: Path) -> None:
@@ -41,6 +46,12 @@ def fill(cluster: Cluster, kept: Path) -> None:
     for block, line in enumerate(np.ones((2, BLOCK + MARGIN), np.float32)):
         line.view(np.uint32)[BLOCK] += block == 0
         assert cluster.call("PUT", f"/v1/datasets/rounded/timesteps/0/blocks/{block}", line.tobytes()).status < 300
+
+    # The archives have these from 0.6.0 on.
+    mesh_of(cluster).create(periodic="xz", times=[0.5], units="g").put_all()
+    cluster.run("dataset copy", "mesh", "mesh-copy", "--beside", "mesh")
+    cluster.run("derive", "--dataset", "mesh-twice", "2 * mesh")
+    (kept / "datasets.json").write_bytes(cluster.call("GET", "/v1/datasets").body)
 
     for user in "kept", "revoked":
         (kept / f"{user}.token").write_text(cluster.run("token create", user).stdout.strip())

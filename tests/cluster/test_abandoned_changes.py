@@ -19,7 +19,7 @@ from uploads import Noise
 
 RETRANSMISSION_S = 0.25
 CHANGES = {
-    "delete": ("DELETE", "/v1/datasets/noise", b""),
+    "copy": ("POST", "/v1/datasets/new/copy", b'{"source": "noise"}'),
     "create": ("PUT", "/v1/datasets/new", json.dumps({"shape": [16] * 3, "block": 16, "timesteps": 1}).encode()),
     "append": ("POST", "/v1/datasets/noise/timesteps", b'{"count": 1, "first_timestep": 1}'),
     "upload": ("PUT", "/v1/datasets/empty/timesteps/0/blocks/0", bytes(4 * 16**3)),

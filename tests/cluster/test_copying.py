@@ -1,5 +1,7 @@
 """`dlvr dataset copy` makes an ordinary dataset of every saved block."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,7 @@ import dlvr
 from catalog_records import lose_catalog
 from harness import pause_together, wait_for
 from test_cuts_and_surfaces import violations
+from test_forgetful_catalog import only_these_run
 from test_recovery import write_off
 from uploads import Noise, block_bytes_on, is_saved
 
@@ -188,3 +191,35 @@ def test_a_holder_with_damaged_copies_takes_them_from_its_peers(start_cluster):
     for holder in cluster.holders[1:]:
         holder.kill()
     twin.assert_reads_back()
+
+
+def test_a_copy_fails_while_holders_that_were_written_off_may_have_more(start_cluster):
+    cluster = start_cluster(*NO_REPAIR, holders=7)
+    away, rest = cluster.holders[:3], cluster.holders[3:]
+    only_these_run(cluster, rest)
+    noise = Noise(cluster, side=2)
+    assert is_saved(noise.put(0))
+    only_these_run(cluster, away)
+    assert is_saved(noise.put(7))
+    cluster.gateways[0].kill()
+    only_these_run(cluster, rest)
+    lose_catalog(cluster)
+    write_off(cluster, away)
+    done = cluster.run("dataset copy", "noise", "twin", check=False)
+    assert done.returncode == 1 and "h0, h1, h2" in done.stderr
+    assert saved(cluster, "twin") == [0]
+
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: cluster.run("dataset copy", "noise", "twin", check=False).returncode == 0, "the whole copy")
+    assert saved(cluster, "twin") == [0, 7]
+
+
+@pytest.mark.parametrize(("how", "body"), [("copy", {"source": "noise"}), ("derive", {"expression": "2 * noise"})])
+def test_a_source_that_is_deleted_meanwhile_is_said_to_be(start_cluster, how, body):
+    cluster = start_cluster(*NO_REPAIR, "--slowdown", "100:100", holders=3)
+    Noise(cluster, side=4, block=32).put_all()
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(cluster.call, "POST", f"/v1/datasets/made/{how}", body)
+        wait_for(lambda: cluster.call("GET", "/v1/datasets/made").status == 200, "it to begin", pause_s=0.001)
+        cluster.run("dataset delete", "noise")
+    assert answer.result().json().get("reason") in ("no_such_dataset", None), answer.result()

@@ -373,3 +373,20 @@ def test_drained_holders_and_an_absent_one_do_not_outvote_a_deletion(start_clust
     restore(cluster, staying)
     await_recovery(cluster)
     successor.assert_reads_back()
+
+
+def test_none_is_kept_while_a_forgotten_dataset_may_have_its_name(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=4, groups=4)
+    late = Noise(cluster, side=1).put_all().holders(0)[0]
+    cluster.back_up(cluster.dir / "old.db")
+    delete_without(cluster, [late])
+    new = Noise(cluster, side=1, seed=2).put_all()
+    restore(cluster, [holder for holder in cluster.holders if holder is not late])
+    cluster.run("recover", check=False)
+    assert hidden_names(cluster) == ["noise"]
+    assert "recovering" in cluster.run("hidden keep", "noise", check=False).stderr
+
+    only_these_run(cluster, cluster.holders)
+    await_recovery(cluster)
+    assert "it is back as noise-" in cluster.run("hidden keep", "noise").stdout
+    assert new.get(0).body == new.cut(0)

@@ -23,29 +23,49 @@ def cluster(start_module_cluster: StartCluster) -> Cluster:
     return start_module_cluster(holders=4, gateways=2, groups=4)
 
 
-def run_and_record(cluster: Cluster, *command: str, repeats: bool = False) -> list[tuple[str, str, bytes]]:
-    """Gives the command's calls. With `repeats` each is carried out twice, as after an answer that was lost."""
-    calls = []
+@contextlib.contextmanager
+def recording(cluster: Cluster, calls: list, repeats=False, before=lambda path: None, cut=lambda answer: None):
+    """A proxy's URL. With `repeats` each call is carried out twice, as after an answer that was lost.
+
+    `cut` may give the lines of an answer after which its connection breaks.
+    """
 
     class Recorder(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
         def relay(self) -> None:
             call = self.command, self.path, self.rfile.read(int(self.headers.get("Content-Length", 0)))
             calls.append(call)
+            before(self.path)
             answer = [cluster.call(*call) for _ in range(1 + repeats)][-1]
             self.send_response_only(answer.status)
-            self.send_header("Content-Length", str(len(answer.body)))
+            if (lines := cut(answer.body)) is None:
+                body = b"[]" if self.path == "/v1/gateways" else answer.body
+                self.send_header("Content-Length", str(len(body)))
+            else:
+                body, self.close_connection = b"%x\r\n%s\r\n" % (len(lines), lines), True
+                self.send_header("Transfer-Encoding", "chunked")
+            if b'"status":"running"' in answer.body:
+                self.send_header("Content-Type", "application/x-ndjson")
             self.end_headers()
-            self.wfile.write(answer.body)
+            self.wfile.write(body)
 
         do_GET = do_PUT = do_POST = do_DELETE = relay
 
-    (cluster.dir / "token").write_text(cluster.token)
-    with http.server.HTTPServer(("127.0.0.1", 0), Recorder) as server:
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Recorder) as server:
         threading.Thread(target=server.serve_forever, args=[0.05]).start()
         try:
-            dlvr(*command, "--url", f"http://127.0.0.1:{server.server_port}", "--token-file", cluster.dir / "token")
+            yield f"http://127.0.0.1:{server.server_port}"
         finally:
             server.shutdown()
+
+
+def run_and_record(cluster: Cluster, *command: str, repeats: bool = False) -> list[tuple[str, str, bytes]]:
+    """Gives the command's calls."""
+    calls = []
+    (cluster.dir / "token").write_text(cluster.token)
+    with recording(cluster, calls, repeats) as url:
+        dlvr(*command, "--url", url, "--token-file", cluster.dir / "token")
     return calls
 
 
@@ -101,11 +121,12 @@ def test_a_deletion_keeps_to_its_dataset_id(cluster: Cluster) -> None:
     assert cluster.call("DELETE", path).json()["reason"] == "dataset_replaced"
 
 
-def test_a_plain_deletion_that_was_given_up_on_is_dropped(cluster: Cluster) -> None:
+def test_a_deletion_that_was_given_up_on_is_dropped(cluster: Cluster) -> None:
     noise, gateway = Noise(cluster, side=1, name="plain").put_all(), cluster.gateways[0]
+    path = "/v1/datasets/plain?dataset_id=" + cluster.call("GET", "/v1/datasets/plain").json()["id"]
     gateway.pause()
     with socket.create_connection(("127.0.0.1", int(gateway.url.rpartition(":")[2]))) as line:
-        line.sendall(f"DELETE /v1/datasets/plain HTTP/1.1\r\nAuthorization: Bearer {cluster.token}\r\n\r\n".encode())
+        line.sendall(f"DELETE {path} HTTP/1.1\r\nAuthorization: Bearer {cluster.token}\r\n\r\n".encode())
         line.shutdown(socket.SHUT_WR)
         gateway.resume()
         with contextlib.suppress(ConnectionError):

@@ -1,7 +1,13 @@
 """A refined timestep takes one tree, and then its leaves as any blocks."""
 
+import itertools
+import re
+from pathlib import Path
+
+import numpy as np
 import pytest
 
+import dlvr
 from leaves import Leaves, towards_the_corner
 from uploads import MARGIN, in_parallel
 
@@ -117,3 +123,40 @@ def test_neighbours_and_fields_with_the_same_tree_share_holders(cluster):
 
     finer = Leaves(cluster, lambda tier, at: tier < 2 + (not any(at)), "finer", shape=(32, 32, 32))
     finer.create(beside="density").put_all().assert_reads_back()
+
+
+def test_no_gateway_keeps_every_tree_unpacked(start_cluster):
+    """Each would take 5 MB. Half of the timesteps have a leaf, and so a table of blocks."""
+    cluster, timesteps = start_cluster(holders=3, gateways=2), 120
+    description = {"shape": [16] * 3, "block": 16, "timesteps": timesteps, "refined": True}
+    assert cluster.call("PUT", "/v1/datasets/run", description).status == 200
+    full = "0"
+    for _ in range(6):
+        full = "1" + 8 * full
+
+    def memory_mb(node):
+        return int(re.findall(r"RssAnon:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[0]) / 1024
+
+    before = memory_mb(cluster.gateways[1])
+    for timestep, twig in zip(
+        range(timesteps), itertools.islice(re.finditer("100000000", full), 1, None), strict=False
+    ):
+        step = f"/v1/datasets/run/timesteps/{timestep}"
+        split = full[: twig.start()] + "0" + full[twig.end() :]
+        assert cluster.call("PUT", f"{step}/leaves", {"split": split}).status == 200
+        if timestep % 2:
+            assert cluster.call("PUT", f"{step}/blocks/0", bytes(4 * 24**3)).status == 200
+    assert cluster.call("GET", f"{step}/leaves", gateway=1).json()["split"] == split
+    assert memory_mb(cluster.gateways[1]) < before + 300
+
+
+def test_an_array_beside_a_mesh_is_uniform(start_cluster, tmp_path):
+    cluster = start_cluster(holders=3)
+    Leaves(cluster, towards_the_corner(1)).create().put_all()
+    np.save(tmp_path / "array.npy", array := np.random.default_rng(1).random((20, 32, 40), "f4"))
+    client = dlvr.Client.local(cluster.dir)
+    client.upload("uploaded", array, beside="mesh")
+    client.append("appended", array, first_timestep=0, beside="mesh")
+    cluster.run("ingest", "--dataset", "ingested", "--beside", "mesh", tmp_path / "array.npy")
+    for name in "uploaded", "appended", "ingested":
+        np.testing.assert_array_equal(client.voxels(name), array)

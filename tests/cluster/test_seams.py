@@ -174,3 +174,24 @@ def test_only_an_older_releases_timesteps_may_have_rounded_margins(start_cluster
     for name in "old", "twin":
         assert_right(cluster, frame_of(old, dataset=name))
         assert_refused(frame_of(old, dataset=name, timestep=1))
+
+
+def test_a_timestep_that_an_older_release_left_empty_has_exact_margins(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", holders=3)
+    old = Noise(cluster, side=2, name="old")
+    assert cluster.call("POST", "/v1/datasets/old/timesteps", {"first_timestep": 1}).status == 200
+    put_with_a_rounded_margin(old, 1)
+    cluster.gateways[0].kill()
+    rewrite(cluster.catalog[0], DATASETS, lambda record: without(record, ROUNDED_TIMESTEPS))
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+    cluster.run("dataset copy", "old", "twin")
+
+    put_with_a_rounded_margin(old, 0)
+    put_with_a_rounded_margin(old, 1)
+    cluster.run("dataset copy", "old", "twin")
+    lose_catalog(cluster, restart_holders=True)
+    cluster.run("recover")
+    for name in "old", "twin":
+        assert_refused(frame_of(old, dataset=name))
+        assert_right(cluster, frame_of(old, dataset=name, timestep=1))

@@ -86,7 +86,7 @@ def test_a_gateway_hangs_up_on_a_stranger(cluster: Cluster) -> None:
         call(cluster.gateways[0], None, "Ping")
 
 
-@pytest.mark.parametrize("version", ["dlvr/2", "dlvr/3", "dlvr/4", "dlvr/5", "dlvr/6", "dlvr/8"])
+@pytest.mark.parametrize("version", ["dlvr/2", "dlvr/3", "dlvr/4", "dlvr/5", "dlvr/6", "dlvr/7", "dlvr/9"])
 def test_another_version_is_refused(cluster: Cluster, version: str) -> None:
     with pytest.raises(ssl.SSLError):
         node_protocol.connect(cluster.holders[0], cluster.gateways[0], version)

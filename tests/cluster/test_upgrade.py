@@ -2,21 +2,26 @@
 
 from __future__ import annotations
 
+import json
 import shutil
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from catalog_records import records
 from harness import Answer, Cluster, StartCluster, dlvr, manifest_of, wait_for
-from record_release import BLOCK, DRAINED, DRAINING, GRID
+from record_release import BLOCK, DRAINED, DRAINING, GRID, mesh_of
 from test_revocations_at_upgrades import DIRECTORY, ask_etcd
 from test_seams import is_unchecked
 from uploads import Noise, copies_on, status_of
 
 RELEASES = Path(__file__).with_name("releases")
+FORMAT = DIRECTORY + "recall/format"
 WITHOUT_DRAINS = "0.1.0", "0.2.0"
 BEFORE_0_5_0 = "0.1.0", "0.2.0", "0.3.0", "0.4.0"
+BEFORE_0_6_0 = *BEFORE_0_5_0, "0.5.0"
+ALL = *BEFORE_0_6_0, "0.6.0"
 
 
 def fill_holders(cluster: Cluster, stored: Path) -> None:
@@ -68,7 +73,17 @@ def expect_all_blocks(cluster: Cluster, values: np.ndarray) -> None:
             assert len(cluster.call("GET", f"{path}/holders").json()) == 3, path
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+def expect_descriptions_and_meshes(cluster: Cluster, stored: Path) -> None:
+    assert cluster.call("GET", "/v1/datasets").json() == json.loads((stored / "datasets.json").read_text())
+    for name, factor in ("mesh", 1), ("mesh-copy", 1), ("mesh-twice", 2):
+        mesh = mesh_of(cluster, name)
+        assert mesh.get_tree().json()["split"] == mesh.split
+        for leaf in mesh.ids:
+            voxels = factor * np.frombuffer(mesh.cut(leaf), "<f4")
+            assert cluster.call("GET", f"{mesh.step}/blocks/{leaf}").body == voxels.tobytes()
+
+
+@pytest.mark.parametrize("release", ALL)
 def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path: Path, release: str) -> None:
     shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
     values, token = np.load(tmp_path / "values.npy"), (tmp_path / "kept.token").read_text()
@@ -76,16 +91,20 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     adopt(cluster, tmp_path)
 
     names = [entry["name"] for entry in cluster.call("GET", "/v1/datasets", token=token).json()]
-    assert names == (["partial", "whole"] if release in BEFORE_0_5_0 else ["partial", "rounded", "whole"])
+    if release in BEFORE_0_6_0:
+        assert names == (["partial", "whole"] if release in BEFORE_0_5_0 else ["partial", "rounded", "whole"])
+    else:
+        expect_descriptions_and_meshes(cluster, tmp_path)
     assert cluster.call("GET", "/v1/datasets", token=(tmp_path / "revoked.token").read_text()).status == 401
-    assert ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "recall/format"), "which stops that release's gateways"
+    assert records(cluster.catalog[0], FORMAT)[FORMAT][:1] > b"2", "which stops that release's gateways"
     expect_all_blocks(cluster, values)
     assert "sealed" not in cluster.run("recover", check=False).stdout
     expect_true_frame(cluster, token, level=0)
     if release in BEFORE_0_5_0:
         wait_for(lambda: "examined timestep 0 of partial" in cluster.gateways[0].log.read_text(), "its blocks' hashes")
     else:
-        assert cluster.call("POST", "/v1/frames", {"dataset": "rounded", "width": 32, "limit_ms": 50_000}).status == 200
+        rounded = cluster.call("POST", "/v1/frames", {"dataset": "rounded", "width": 32, "limit_ms": 50_000})
+        assert rounded.status == (200 if release in BEFORE_0_6_0 else 409), "as that release answered"
     if release not in WITHOUT_DRAINS:
         cluster.run("drain", DRAINING)
         wait_for(lambda: DRAINED in cluster.revoked(), "the earlier drain to be made final")
@@ -101,14 +120,15 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
         assert identity[:16] == b"DLVS\4\0\0\0" + released[8:16], "the same store, in a version that 0.5.0 refuses"
 
     packs = [node.dir / path.name for node in cluster.holders for path in (tmp_path / node.id).glob("*.blocks")]
-    wait_for(lambda: not any(path.exists() for path in packs), "the packs to be converted")
+    if release in BEFORE_0_6_0:
+        wait_for(lambda: not any(path.exists() for path in packs), "the packs to be converted")
     cluster.down()
     cluster.up("--set", "schedule=level:0")
     expect_all_blocks(cluster, values)
     expect_true_frame(cluster, token, level=0)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", ALL)
 def test_a_releases_back_up_restores_whole(start_cluster: StartCluster, tmp_path: Path, release: str) -> None:
     shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
     cluster = start_cluster()
@@ -121,6 +141,8 @@ def test_a_releases_back_up_restores_whole(start_cluster: StartCluster, tmp_path
     cluster.list_holders()
     wait_for(lambda: not status_of(cluster)["recovering"], "the catalog to recover")
     expect_all_blocks(cluster, np.load(tmp_path / "values.npy"))
+    if release not in BEFORE_0_6_0:
+        expect_descriptions_and_meshes(cluster, tmp_path)
     for token in "kept.token", "revoked.token":
         assert cluster.call("GET", "/v1/datasets", token=(tmp_path / token).read_text()).status == 401
 
@@ -140,4 +162,4 @@ def test_holders_that_0_3_0_drained_are_not_filled_again(start_cluster: StartClu
 def test_this_build_does_not_pass_for_a_release() -> None:
     """Or `dlvr up` would add nodes to a cluster that still runs that release."""
     released = [archive.name.removesuffix(".tar.xz") for archive in RELEASES.glob("*.tar.xz")]
-    assert "0.5.0" in released and dlvr("--version").stdout.strip() not in released
+    assert sorted(released) == list(ALL) and dlvr("--version").stdout.strip() not in released

@@ -29,7 +29,7 @@ Replicas filled(Replicas replicas) {
 
 }  // namespace
 
-BlockTable::BlockTable(const TimestepKey& key, const BlockTree& tree, int cluster_edge)
+BlockTable::BlockTable(const TimestepKey& key, const PackedTree& tree, int cluster_edge)
     : key_(key),
       tree_(tree),
       cluster_edge_(cluster_edge),
@@ -51,7 +51,7 @@ std::shared_ptr<const std::vector<Replicas>> BlockTable::shared_replicas() const
 bool BlockTable::has_seams(Margins margins) const {
   SeamSums all;
   for (const auto& [number, seams] : *page_seams_) all += seams;
-  return shows_seams(tree_, all, margins);
+  return shows_seams(tree(), all, margins);
 }
 
 std::vector<uint32_t> BlockTable::unsummed_pages() const {

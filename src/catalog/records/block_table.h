@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/records/etcd_json.h"
+#include "catalog/records/packed_tree.h"
 #include "catalog/records/page.h"
 #include "catalog/records/paged.h"
 #include "common/protocol/tree_wire.h"
@@ -17,13 +18,14 @@ namespace dlvr {
 // It takes memory only for the pages that have a saved block.
 class BlockTable {
  public:
-  BlockTable(const TimestepKey& key, const BlockTree& tree, int cluster_edge);
+  BlockTable(const TimestepKey& key, const PackedTree& tree, int cluster_edge);
   // Of a refined timestep whose tree is not on record. Nothing of it is saved, and it shows the blocks of tier 0.
   static BlockTable without_tree(const TimestepKey& key, const Geometry& geometry);
 
   const TimestepKey& key() const { return key_; }
   bool has_tree() const { return has_tree_; }
-  const BlockTree& tree() const { return tree_; }
+  const PackedTree& packed_tree() const { return tree_; }
+  BlockTree tree() const { return tree_.unpacked(); }
   const Geometry& geometry() const { return tree_.geometry(); }  // Of tier 0.
   BlockId block_count() const { return tree_.leaf_count(); }
   int cluster_edge() const { return cluster_edge_; }
@@ -72,7 +74,7 @@ class BlockTable {
   using PageRevisions = boost::container::flat_map<uint32_t, Revision>;
 
   TimestepKey key_;
-  BlockTree tree_;
+  PackedTree tree_;
   bool has_tree_ = true;
   int cluster_edge_;
   std::shared_ptr<Paged<Fingerprint>> fingerprints_;

@@ -337,6 +337,7 @@ Async<> Catalog::edit(std::function<void(const Directory&, Txn&)> plan) {
     if (!up_) throw catalog_down();
     txn.unchanged.emplace_back(keys::kEdition, directory().edition);
     txn.puts.push_back({keys::kEdition});
+    if (directory().format < keys::kOwnFormat) txn.puts.push_back({keys::kFormat, std::to_string(keys::kOwnFormat)});
 
     // One at a time, so that this gateway's edits do not race each other.
     editing_ = true;

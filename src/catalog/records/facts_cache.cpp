@@ -29,11 +29,11 @@ constexpr size_t kLeastTimedBytes = 64 << 10, kTimingsKept = 4;
 
 Fault deleted() { return {FaultKind::not_found, "no_such_dataset", "dataset: it has just been deleted"}; }
 
-size_t bytes_of(const BlockTree& tree) { return tree.leaf_count() * (sizeof(Summary) + sizeof(Fingerprint)); }
+size_t bytes_of(const auto& tree) { return tree.leaf_count() * (sizeof(Summary) + sizeof(Fingerprint)); }
 
 // A recovery can take a dataset off the record and put it back otherwise, between two editions that a gateway sees.
 bool are_of(const TimestepFacts& facts, const BlockTable& block_table) {
-  return facts.content == block_table.content() && facts.tree == block_table.tree();
+  return facts.content == block_table.content() && block_table.packed_tree().is(facts.tree);
 }
 
 }  // namespace
@@ -100,7 +100,7 @@ bool FactsCache::has_room_for(const BlockTable& block_table) const {
 }
 
 size_t FactsCache::missing_bytes(const BlockTable& block_table) const {
-  return is_in_memory(block_table) || files_.has(block_table) ? 0 : bytes_of(block_table.tree());
+  return is_in_memory(block_table) || files_.has(block_table) ? 0 : bytes_of(block_table.packed_tree());
 }
 
 Duration FactsCache::time_to_read(size_t bytes) const {
@@ -143,7 +143,7 @@ Async<std::vector<Summary>> FactsCache::read_catalog(BlockTable block_table) {
     co_await run_on(workers_, unpack);
   };
   co_await for_each_index((page_count(blocks) + kPagesPerRead - 1) / kPagesPerRead, kReadsAtOnce, read_part);
-  if (const size_t bytes = bytes_of(block_table.tree()); bytes >= kLeastTimedBytes)
+  if (const size_t bytes = bytes_of(block_table.packed_tree()); bytes >= kLeastTimedBytes)
     timings_.push_back({bytes, Clock::now() - began});
   if (timings_.size() > kTimingsKept) timings_.pop_front();
   co_return summaries;
@@ -169,8 +169,8 @@ const BlockTable* FactsCache::next_where(const std::function<bool(const BlockTab
 Async<> FactsCache::read_ahead() {
   while (true) {
     const size_t room = free_bytes();
-    const BlockTable* next =
-        next_where([&](const BlockTable& table) { return bytes_of(table.tree()) <= room && !is_in_memory(table); });
+    const BlockTable* next = next_where(
+        [&](const BlockTable& table) { return bytes_of(table.packed_tree()) <= room && !is_in_memory(table); });
     if (next == nullptr) {
       co_await catalog_.changed().wait();
       continue;

@@ -24,7 +24,7 @@ class Families {
     std::vector<const BlockTable*> tables;
     for (const DatasetId member : members_with(key.dataset)) {
       const BlockTable* table = find(TimestepKey{member, key.timestep});
-      if (table && table->tree().digest() == tree) tables.push_back(table);
+      if (table && table->packed_tree().digest() == tree) tables.push_back(table);
     }
     std::ranges::stable_sort(tables, std::greater(), &BlockTable::saved_count);
     return tables;

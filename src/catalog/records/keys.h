@@ -26,11 +26,12 @@ inline const std::string kTokens = kDirectory + "token/";      // + the token's 
 inline const std::string kGateways = kDirectory + "gateway/";  // + name: its URL
 inline const std::string kSessions = kDirectory + "session/";  // + its id: record::Session
 inline const std::string kAdmins = kDirectory + "admin/";      // + a gateway's name: its last admin token's SHA-256
-inline const std::string kLostTokens = kDirectory + "lost-token/";  // + a revoked or replaced token's SHA-256: empty
-inline const std::string kRevocations = kDirectory + "recall/";     // + "SUBJECT/ID": record::Revocation
-inline const std::string kDamaged = kDirectory + "damaged/";        // + a member's address: its id in etcd, in decimal
-inline const std::string kRecovered = kDirectory + "recovered";     // Empty. Touching it has every holder audited.
-inline const std::string kRecovering = kDirectory + "recovering";   // record::Recovering, while the catalog is.
+// + a revoked or replaced token's SHA-256: its user's name, if that is known
+inline const std::string kLostTokens = kDirectory + "lost-token/";
+inline const std::string kRevocations = kDirectory + "recall/";    // + "SUBJECT/ID": record::Revocation
+inline const std::string kDamaged = kDirectory + "damaged/";       // + a member's address: its id in etcd, in decimal
+inline const std::string kRecovered = kDirectory + "recovered";    // Empty. Touching it has every holder audited.
+inline const std::string kRecovering = kDirectory + "recovering";  // record::Recovering, while the catalog is.
 inline const std::string kLost = kDirectory + "lost";  // Empty. It is recovering, and is known to have gone back.
 inline const std::string kWriteOffs = kDirectory + "write-offs";  // record::WriteOffs
 // Random. It changes whenever the catalog may have gone back: see recovering.h.
@@ -56,6 +57,8 @@ inline const std::string kNamesInDoubt = kDirectory + "names-in-doubt";
 inline const std::string kHidden = kDirectory + "hidden/";
 // + "DATASET/" and the id of a deletion that an admin has overruled, in hexadecimal: empty. No id means 0.
 inline const std::string kKept = kDirectory + "kept/";
+// + a dataset's name: its id, if that is known. It was deleted, but the admin was told to repeat the call.
+inline const std::string kUnconfirmed = kDirectory + "unconfirmed/";
 // + the checksum of a certificate authority that this cluster has had, in decimal: empty
 inline const std::string kAuthorities = kDirectory + "authority/";
 inline const std::string kIdentity =
@@ -67,8 +70,10 @@ inline const std::string kDirector = kDirectory + "director";       // A gateway
 inline const std::string kRepair = kDirectory + "repair";           // record::Repair
 
 // In decimal, the format that a gateway must know in order to follow the catalog. It lies among the revocations, where
-// releases that do not look for it fail to read it.
-inline const std::string kFormat = kRevocations + "format", kOwnFormat = "2";
+// releases that do not look for it fail to read it. A gateway's first edit raises it, and so stops those of earlier
+// releases, which would drop or misread what they do not know. Raise kOwnFormat with any new field or key.
+inline const std::string kFormat = kRevocations + "format";
+constexpr int kOwnFormat = 3;
 
 // 0.3.0's marks of an unfinished recovery. A gateway that starts turns them into kRecovering.
 inline const std::string kUnsure = kDirectory + "unsure", kForgetful = kDirectory + "forgetful";

@@ -45,9 +45,17 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
     description.conversion->axes = how.axes();
     description.conversion->fills.emplace(how.fills().begin(), how.fills().end());
   }
-  return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), cluster_edge, entry.value,
-                                                     record.appended(), entry.created, record.family(),
-                                                     from_wire(record.edits()), record.epoch()});
+  return std::make_shared<DatasetEntry>(
+      DatasetEntry{std::move(description),
+                   record.id(),
+                   cluster_edge,
+                   entry.value,
+                   record.appended(),
+                   entry.created,
+                   record.family(),
+                   from_wire(record.edits()),
+                   record.epoch(),
+                   {record.exact_timesteps().begin(), record.exact_timesteps().end()}});
 }
 
 User decode_user(const std::string& /*hash*/, const KeyValue& entry) {
@@ -78,6 +86,7 @@ void note_change(Directory& directory, const KeyValue& change) {
   if (change.deleted) {
     directory.changed.erase(change.key);
     directory.last_removal = change.revision;
+    if (is_in(keys::kDatasets)) directory.freed[change.key] = change.revision;
   } else if (!is_in(keys::kDatasets) || !directory.changed.contains(change.key)) {
     directory.changed[change.key] = change.revision;
   }
@@ -129,6 +138,7 @@ std::string DatasetEntry::encode() const {
   record.set_arithmetic(description.arithmetic);
   record.set_copied_from(description.copied_from);
   record.set_rounded_timesteps(description.rounded_timesteps);
+  record.mutable_exact_timesteps()->Add(exact_timesteps.begin(), exact_timesteps.end());
   record.mutable_inputs()->Add(description.inputs.begin(), description.inputs.end());
   record.set_family(family);
   record.set_epoch(epoch);
@@ -148,8 +158,10 @@ bool DatasetEntry::is_continued_by(const KeyValue& entry) const {
 void Directory::apply(const KeyValue& change) {
   const Revision revision = change.deleted ? 0 : change.revision;
   if (change.key == keys::kFormat) {
-    if (!change.deleted && change.value != keys::kOwnFormat) throw damaged_record("format " + change.value);
-    changed[change.key] = revision;
+    const auto stated = change.deleted ? 1 : std::strtol(change.value.c_str(), nullptr, 10);
+    if (stated < 1 || stated > keys::kOwnFormat) throw damaged_record("format " + change.value);
+    format = static_cast<int>(stated);
+    format_since = change.deleted ? 0 : change.created;
     return;
   }
   if (change.key == keys::kEdition) {
@@ -217,6 +229,7 @@ void Directory::apply(const KeyValue& change) {
     if (change.deleted) kept.erase(*id);
   } else if (change.key.starts_with(keys::kLostTokens)) {
     lost_tokens.insert(change.key.substr(keys::kLostTokens.size()));
+    if (!change.value.empty()) former_users.insert(change.value);
   } else if (change.deleted && change.key.starts_with(keys::kTokens)) {
     void_users.erase(change.key.substr(keys::kTokens.size()));
   }
@@ -230,6 +243,7 @@ void Directory::apply(const KeyValue& change) {
   update(sessions, keys::kSessions, change,
          [](auto&, const KeyValue& entry) { return parsed<record::Session>(entry); });
   update(admin_tokens, keys::kAdmins, change, as_text);
+  update(unconfirmed, keys::kUnconfirmed, change, as_text);
   update(gateway_urls, keys::kGateways, change, as_text);
   update(damaged_members, keys::kDamaged, change, as_text);
 }
@@ -246,8 +260,9 @@ bool Directory::has_overruled(const record::Deletion& deletion) const {
 }
 
 Revision Directory::last_change_of(const std::string& key) const {
-  const auto found = changed.find(key);
-  return found == changed.end() ? last_removal : found->second;
+  if (const auto found = changed.find(key); found != changed.end()) return found->second;
+  if (!key.starts_with(keys::kDatasets)) return last_removal;
+  return freed.contains(key) ? freed.at(key) : read_at;
 }
 
 RecordedTree RecordedTree::decode(const Geometry& geometry, const std::string& bytes) {
@@ -308,7 +323,7 @@ uint64_t Replica::digest_of(const TimestepKey& key) const {
 
 void Replica::reset(const std::vector<KeyValue>& records, Revision revision) {
   directory_ = directory_of(records);
-  directory_.last_removal = std::max<Revision>(directory_.edition, 1);
+  directory_.last_removal = directory_.read_at = std::max<Revision>(directory_.edition, 1);
   const auto beacon = std::ranges::find(records, keys::kBeacon, &KeyValue::key);
   beacon_ = beacon == records.end() ? KeyValue() : *beacon;
   for (auto& [key, block_table] : block_tables_) {
@@ -405,7 +420,8 @@ void Replica::merge_tree(const TimestepKey& key, const std::string& bytes) {
   if (!dataset) return;
   const RecordedTree recorded = RecordedTree::decode(dataset->description.geometry, bytes);
   // Another tree is of a catalog that has gone back, which the loading then finds.
-  if (trees_.try_emplace(key, recorded).first->second.tree == recorded.tree) remembered_trees_.erase(key);
+  if (trees_.try_emplace(key, recorded).first->second.tree.packed() == recorded.tree.packed())
+    remembered_trees_.erase(key);
   while (const auto early = early_pages_.extract(key)) merge_page(early.mapped());
 }
 

@@ -17,16 +17,21 @@ struct DatasetEntry {
   std::string encode() const;
   // Whether this later reading of its key is still of this dataset, which may have grown.
   bool is_continued_by(const KeyValue& entry) const;
+  Margins margins_of(uint32_t timestep) const {
+    const bool is_old = timestep < description.rounded_timesteps && !exact_timesteps.contains(timestep);
+    return is_old ? Margins::rounded : Margins::exact;
+  }
 
   Dataset description;
   DatasetId id = 0;
   int cluster_edge = 1;
-  std::string record;     // As the catalog has it.
-  uint32_t appended = 0;  // How many of its timesteps were added after its creation.
-  Revision created = 0;   // Under its present name.
-  DatasetId family = 0;   // See families.h. 0 if it was put beside none.
-  uint64_t edits = 0;     // Of its record, which each change counts up.
-  uint64_t epoch = 0;     // In which it was created.
+  std::string record;                  // As the catalog has it.
+  uint32_t appended = 0;               // How many of its timesteps were added after its creation.
+  Revision created = 0;                // Under its present name.
+  DatasetId family = 0;                // See families.h. 0 if it was put beside none.
+  uint64_t edits = 0;                  // Of its record, which each change counts up.
+  uint64_t epoch = 0;                  // In which it was created.
+  std::set<uint32_t> exact_timesteps;  // Those of `rounded_timesteps` that got their first block from a later release.
 };
 
 using DatasetPtr = std::shared_ptr<const DatasetEntry>;
@@ -49,11 +54,17 @@ struct Directory {
   std::map<std::string, record::Session> sessions;
   std::map<std::string, std::string> admin_tokens;        // Their hashes, by gateway. Never removed.
   std::set<std::string> lost_tokens;                      // The hashes of those revoked or replaced. Never removed.
+  std::set<std::string> former_users;                     // Whose those were.
+  std::map<std::string, std::string> unconfirmed;         // See keys::kUnconfirmed.
   std::map<std::string, record::Revocation> revocations;  // Those not yet settled, by "SUBJECT/ID".
   std::map<std::string, std::string> damaged_members;     // Their ids, by address.
   Revision edition = 0;
   std::map<std::string, Revision> changed;  // By key, for last_change_of().
   Revision last_removal = 0;                // No key of those has been removed since.
+  Revision read_at = 0;                     // Its edition when it was read whole.
+  std::map<std::string, Revision> freed;    // The keys of the datasets that have gone since then.
+  int format = 1;                           // See keys::kFormat.
+  Revision format_since = 0;                // When it first stated one.
 
   record::Fence fence;
   Revision fence_revision = 0;
@@ -82,7 +93,7 @@ struct RecordedTree {
   static RecordedTree decode(const Geometry& geometry, const std::string& bytes);
   std::string encode() const;
 
-  BlockTree tree;
+  PackedTree tree;
   int cluster_edge = 1;
 };
 

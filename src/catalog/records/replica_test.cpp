@@ -104,11 +104,13 @@ TEST(Replica, KeepsARevokedDatasetOutHoweverLateItsRecordComes) {
 
 TEST(Replica, StopsAtALaterFormatAsEarlierReleasesDoAtThisOne) {
   Replica replica;
-  replica.reset({{keys::kFormat, keys::kOwnFormat, 1}}, 1);
+  const std::string own = std::to_string(keys::kOwnFormat), later = std::to_string(keys::kOwnFormat + 1);
+  replica.reset({{keys::kFormat, "2", 1}}, 1);
+  replica.reset({{keys::kFormat, own, 1}}, 1);
   EXPECT_TRUE(replica.directory().revocations.empty());
-  EXPECT_THROW(replica.follow({{keys::kFormat, "3", 2}, {keys::kEdition, "", 2}}), Fault);
+  EXPECT_THROW(replica.follow({{keys::kFormat, later, 2}, {keys::kEdition, "", 2}}), Fault);
   EXPECT_EQ(replica.directory().edition, 0);
-  EXPECT_FALSE(record::Revocation().ParseFromString(keys::kOwnFormat));
+  EXPECT_FALSE(record::Revocation().ParseFromString(own));
 }
 
 TEST(Replica, KeepsTheNewestPageWhateverTheOrder) {

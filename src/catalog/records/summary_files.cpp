@@ -22,9 +22,7 @@ struct Header {
 };
 
 uint64_t bytes_on_disk(uint64_t size) { return (size + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes; }
-uint64_t bytes_for(const BlockTree& tree) {
-  return bytes_on_disk(sizeof(Header) + tree.leaf_count() * sizeof(Summary));
-}
+uint64_t bytes_for(const auto& tree) { return bytes_on_disk(sizeof(Header) + tree.leaf_count() * sizeof(Summary)); }
 
 Header read_header(std::istream& file) {
   Header header;
@@ -54,7 +52,8 @@ bool SummaryFiles::has(const BlockTable& block_table) const {
 
 bool SummaryFiles::has_room_for(const BlockTable& block_table) const {
   const auto old = files_.find(block_table.key());
-  const uint64_t after = used_bytes_ + bytes_for(block_table.tree()) - (old == files_.end() ? 0 : old->second.bytes);
+  const uint64_t after =
+      used_bytes_ + bytes_for(block_table.packed_tree()) - (old == files_.end() ? 0 : old->second.bytes);
   return after <= std::min(limit_bytes_, (used_bytes_ + free_bytes_) / 4) && Clock::now() >= resting_until_;
 }
 

@@ -14,7 +14,7 @@
 namespace dlvr {
 
 // Both ends must agree on it in the TLS handshake (ALPN).
-constexpr std::string_view kWireVersion = "dlvr/7";
+constexpr std::string_view kWireVersion = "dlvr/8";
 
 enum class PacketKind : uint32_t { one_way, call, reply, fault };
 

@@ -30,6 +30,7 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
   if (permit.terms().dataset.value_or(id) != id) {
     throw Fault(FaultKind::conflict, "dataset_replaced", "the dataset has been deleted and made again in the meantime");
   }
+  permit.require_for_dataset(name);
   const bool has_holders = co_await context.notes.spread(/*is_needed=*/true);
   if (!has_holders) throw too_few_holders();
 

@@ -6,6 +6,7 @@
 #include "catalog/records/keys.h"
 #include "catalog/records/ready_marks.h"
 #include "catalog/records/recovering.h"
+#include "common/base/printable.h"
 #include "common/base/secret.h"
 #include "common/protocol/append_request.h"
 #include "common/protocol/combining.h"
@@ -17,6 +18,18 @@ namespace {
 
 constexpr size_t kMostDescriptionBytes = 32 << 20;
 constexpr size_t kBytesAroundADescription = 1 << 10;
+
+// Earlier releases took any text, and their datasets can still be described again and copied.
+void require_plain_labels(const Dataset& dataset) {
+  for (const auto& [key, label] : {std::pair("field", dataset.field),
+                                   {"units", dataset.units},
+                                   {"length_units", dataset.length_units},
+                                   {"time_units", dataset.time_units}}) {
+    if (const std::string shown = printable(label); shown != label && dataset.copied_from == 0)
+      throw Fault(FaultKind::bad_input, "bad_input",
+                  fmt::format(R"({}: "{}" has a control character. State it without.)", key, shown));
+  }
+}
 
 // Gives the neighbour.
 DatasetPtr put_beside(const std::string& name, const Directory& directory, DatasetEntry& dataset) {
@@ -82,6 +95,7 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
       require_unsealed(directory, dataset);
       return put(dataset, directory, txn);
     }
+    require_plain_labels(description);
     if (revocations.is_pending(subject)) return;  // Some gateway may still draw the name's last bearer.
     permit.require_for(keys::kDatasets + description.name, directory);
     const size_t holders = std::ranges::count(directory.holders, false, [](auto& h) { return h.second.draining(); });

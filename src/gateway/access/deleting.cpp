@@ -1,7 +1,10 @@
 #include "gateway/access/deleting.h"
 
+#include <fmt/core.h>
+
 #include "catalog/records/deletions.h"
 #include "catalog/records/keys.h"
+#include "common/protocol/dataset_json.h"
 #include "gateway/access/datasets.h"
 #include "gateway/access/most_holders.h"
 #include "gateway/access/timely_edit.h"
@@ -24,13 +27,8 @@ Async<> require_deletions_noted(Context& context, const Session& session) {
   if (!context.catalog.directory().deleted.empty()) co_await require_kept_by_most(context, session, keepers, kCopies);
 }
 
-}  // namespace
-
-Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, Permit permit) {
-  const DatasetPtr dataset =
-      context.catalog.directory().datasets.contains(name) ? context.known_dataset(name, 0) : nullptr;
-  const std::optional<DatasetId> meant = permit.terms().dataset;
-  if (dataset && meant && dataset->id != *meant) throw name_has_another_bearer();
+// With no dataset, it only waits until earlier deletions of the name are settled.
+Async<> withdraw(Context& context, Revocations& revocations, std::string name, DatasetPtr dataset, Permit permit) {
   if (dataset) co_await hand_on_family_ties(context.catalog, name);
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
     if (!dataset || !directory.find(dataset->id)) return std::nullopt;
@@ -42,7 +40,66 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
   };
   co_await revocations.withdraw(subject_of_dataset(name), plan);
   co_await require_deletions_noted(context, revocations.session());
-  if (!dataset) throw context.denial(no_such_dataset(name));
+}
+
+// While a name has this mark, a deletion by the name alone may be a repeat, and so spares the name's next bearer.
+Async<> mark_unconfirmed(Catalog& catalog, std::string name, DatasetPtr deleted, bool is_unconfirmed) {
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    const bool is_marked = directory.unconfirmed.contains(name);
+    if (is_unconfirmed && !is_marked)
+      txn.puts.push_back({keys::kUnconfirmed + name, deleted ? id_text(deleted->id) : ""});
+    if (!is_unconfirmed && is_marked) txn.deletes.push_back({keys::kUnconfirmed + name});
+  };
+  if (catalog.directory().unconfirmed.contains(name) != is_unconfirmed) co_await catalog.edit(plan);
+}
+
+bool is_meant_by(const Terms& terms, const DatasetEntry& bearer, const Directory& directory) {
+  if (terms.dataset) return terms.dataset == bearer.id;
+  const auto mark = directory.unconfirmed.find(bearer.description.name);
+  return mark == directory.unconfirmed.end() || mark->second == id_text(bearer.id);  // A recovery may bring it back.
+}
+
+}  // namespace
+
+Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, Permit permit) {
+  const Directory& directory = context.catalog.directory();
+  const DatasetPtr bearer = directory.datasets.contains(name) ? context.known_dataset(name, 0) : nullptr;
+  if (bearer && !permit.terms().is_pinned()) {
+    throw Fault(FaultKind::bad_input, "unpinned",
+                fmt::format(R"(a deletion must say which "{}" it means: add ?dataset_id={} for the present one)", name,
+                            id_text(bearer->id)));
+  }
+  const std::optional<DatasetId> meant = permit.terms().dataset;
+  const bool is_meant = bearer && is_meant_by(permit.terms(), *bearer, directory);
+  const DatasetPtr doomed = is_meant ? bearer : nullptr;
+  std::optional<Fault> unsettled;
+  try {
+    co_await withdraw(context, revocations, name, doomed, std::move(permit));
+  } catch (const Fault& fault) {
+    if (fault.reason != "unsettled") throw;
+    unsettled = fault;
+  }
+  if (!unsettled && bearer && !is_meant && meant) throw name_has_another_bearer();
+  if (!unsettled && bearer && !is_meant) {
+    throw Fault(
+        FaultKind::conflict, name_has_another_bearer().reason,
+        fmt::format("the earlier \"{0}\" is deleted for good. Another dataset has that name now, and it is kept. "
+                    "To delete that too, give its id: `dlvr dataset delete {0} --id {1}`",
+                    name, id_text(bearer->id)));
+  }
+  try {
+    co_await mark_unconfirmed(context.catalog, name, doomed, unsettled.has_value());
+  } catch (const Fault& fault) {
+    // A mark that stays only has the next deletion give an id.
+    if (unsettled) {
+      throw Fault(FaultKind::unavailable, "outcome_unknown",
+                  fmt::format("the deletion is not confirmed, since {}. Before you delete \"{}\" again, see that "
+                              "nobody has loaded it anew",
+                              fault.what(), name));
+    }
+  }
+  if (unsettled) throw Fault(*unsettled);
+  if (!bearer) throw context.denial(no_such_dataset(name));
 }
 
 Async<> delete_hidden(Context& context, Revocations& revocations, DatasetId id, Permit permit) {

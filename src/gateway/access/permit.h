@@ -6,18 +6,11 @@
 #include <string>
 
 #include "catalog/records/catalog.h"
+#include "catalog/records/keys.h"
 #include "common/net/stoppable_calls.h"
+#include "common/protocol/outdated.h"
 
 namespace dlvr {
-
-// What a call was to change is newer than what its caller has seen.
-struct Outdated : Fault {
-  explicit Outdated(Revision revision)
-      : Fault(FaultKind::conflict, "outdated", "it has been changed or made anew meanwhile, and is left as it is now"),
-        revision(revision) {}
-
-  Revision revision;  // The catalog's, now.
-};
 
 // What a token is shown for. After a restore, calls wait until the holders have said what was revoked, but for the
 // admin's rescue of the cluster. A frame's unknown token waits for no silent catalog.
@@ -29,6 +22,7 @@ using FindDeadline = std::function<Async<Time>()>;
 struct Terms {
   std::optional<Revision> as_of;
   std::optional<DatasetId> dataset;
+  bool is_pinned() const { return as_of || dataset; }
   std::function<bool()> is_given_up;
 
   // For uploads.
@@ -76,16 +70,28 @@ class Permit {
     }
   }
 
-  void narrow(Terms terms) { terms_ = std::move(terms); }
+  Terms& terms() { return terms_; }
   const Terms& terms() const { return terms_; }
   // The same as require(), for a change to this key of the directory.
   void require_for(const std::string& key, const Directory& directory) const {
     require();
-    const Revision changed = directory.last_change_of(key);
-    if (terms_.as_of && changed > *terms_.as_of) throw Outdated(std::max(changed, directory.edition));
+    require_seen(directory.last_change_of(key), directory);
+  }
+  // The same, for a change within the dataset that has this name, or is to get it. Its growth does not count.
+  void require_for_dataset(const std::string& name) const {
+    require();
+    if (!terms_.as_of) return;
+    const Directory& directory = catalog_->directory();
+    const auto found = directory.datasets.find(name);
+    const bool is_free = found == directory.datasets.end();
+    require_seen(is_free ? directory.last_change_of(keys::kDatasets + name) : found->second->created, directory);
   }
 
  private:
+  void require_seen(Revision change, const Directory& directory) const {
+    if (terms_.as_of && change > *terms_.as_of) throw Outdated(std::max(change, directory.edition));
+  }
+
   User user_;
   std::string hash_, token_hash_;
   const Catalog* catalog_ = nullptr;

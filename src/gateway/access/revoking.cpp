@@ -23,9 +23,9 @@ record::Revocation shut_out_holder(const Directory& directory, const std::string
   return revocation;
 }
 
-record::Revocation remove_token(const std::string& hash, Txn& txn) {
+record::Revocation remove_token(const std::string& hash, Txn& txn, const std::string& user) {
   txn.deletes.push_back({keys::kTokens + hash});
-  txn.puts.push_back({keys::kLostTokens + hash});
+  txn.puts.push_back({keys::kLostTokens + hash, user});
   record::Revocation revocation;
   revocation.set_token_hash(hash);
   return revocation;

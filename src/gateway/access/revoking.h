@@ -9,7 +9,7 @@ namespace dlvr {
 
 // Each adds the change to `txn`, and gives its revocation. The holder need not have joined.
 record::Revocation shut_out_holder(const Directory& directory, const std::string& name, Txn& txn);
-record::Revocation remove_token(const std::string& hash, Txn& txn);
+record::Revocation remove_token(const std::string& hash, Txn& txn, const std::string& user = {});
 
 // For a gateway that has reached the catalog, and whose admin token is therefore the present one
 // (common/node/catalog_terms.h). Revokes every other: a gateway with old keys may still run on its holders' lease.

@@ -201,7 +201,6 @@ void Session::plan(const Directory& directory, Txn& txn) {
 // Whatever ran under this name elsewhere, or before a restore, may be running still.
 void Session::plan_start(const Directory& directory, Txn& txn) const {
   const NodeConfig& config = context_.node.config();
-  if (!directory.changed.contains(keys::kFormat)) txn.puts.push_back({keys::kFormat, keys::kOwnFormat});
   const auto known = directory.gateway_urls.find(config.name);
   if (known == directory.gateway_urls.end() || known->second != config.gateway.url) {
     txn.puts.push_back({keys::kGateways + config.name, config.gateway.url});

@@ -116,7 +116,7 @@ Async<std::string> Tokens::create(User user, Permit permit) {
     if (existing) throw Fault(FaultKind::conflict, "user_exists", user.name + " has a token already: revoke it first");
     permit.require_for(keys::kTokens + hash_of_token(token), directory);
     txn.puts.push_back({keys::kTokens + hash_of_token(token), record.SerializeAsString()});
-    if (const auto former = hash_for(directory.void_users, user.name)) remove_token(*former, txn);
+    if (const auto former = hash_for(directory.void_users, user.name)) remove_token(*former, txn, user.name);
   };
   co_await edit_in_time(catalog_, plan);
   co_return token;
@@ -126,13 +126,23 @@ Async<> Tokens::revoke(std::string user, Permit permit) {
   co_await catalog_.catch_up();
   std::optional<std::string> hash = hash_for(catalog_.directory().users, user);
   if (!hash) hash = hash_for(catalog_.directory().void_users, user);
+  const std::optional<Revision> as_of = permit.terms().as_of;
+  if (hash && !as_of && catalog_.directory().former_users.contains(user)) {
+    throw Fault(FaultKind::bad_input, "unpinned",
+                fmt::format("{} has had an earlier token, so say which is meant: add ?as_of={} for the present one",
+                            user, catalog_.directory().edition));
+  }
+  // The repeat of an unsettled call settles it, though the user may have a new token by now.
+  const bool is_repeat = hash && as_of > 0 && catalog_.directory().last_change_of(keys::kTokens + *hash) > as_of;
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
-    if (!hash || !(directory.users.contains(*hash) || directory.void_users.contains(*hash))) return std::nullopt;
+    if (!hash || is_repeat || !(directory.users.contains(*hash) || directory.void_users.contains(*hash)))
+      return std::nullopt;
     permit.require_for(keys::kTokens + *hash, directory);
-    return remove_token(*hash, txn);
+    return remove_token(*hash, txn, user);
   };
   co_await revocations_.withdraw("user/" + user, plan);
   co_await copies_.spread_to_most();
+  if (is_repeat) throw Outdated(catalog_.directory().edition);
   if (!hash) throw Fault(FaultKind::not_found, "no_such_user", "there is no token for that user");
 }
 

@@ -7,9 +7,21 @@
 #include <ranges>
 
 #include "common/http/url.h"
+#include "common/protocol/dataset_json.h"
 #include "gateway/api/caller.h"
 
 namespace dlvr {
+namespace {
+
+Revision revision_from(const JsonField& field) {
+  const std::string& text = field.text();
+  Revision revision = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), revision);
+  if (error != std::errc() || end != text.data() + text.size()) field.refuse("must be a revision of the catalog");
+  return revision;
+}
+
+}  // namespace
 
 uint32_t Call::number(size_t index, const char* what) const {
   const std::string& text = names[index];
@@ -63,6 +75,24 @@ Json Call::query_json() const {
       throw Fault(FaultKind::bad_input, "bad_request", fmt::format("the query has '{}' twice", key));
   }
   return json;
+}
+
+void Call::read_pins(Pins pins) {
+  const Json json = query_json();
+  if (const auto as_of = JsonField(json).find("as_of")) {
+    if (pins == Pins::none) as_of->refuse("cannot be given to this call");
+    permit.terms().as_of = revision_from(*as_of);
+  }
+  if (const auto id = JsonField(json).find("dataset_id")) {
+    if (pins != Pins::as_of_or_id) id->refuse("cannot be given to this call");
+    permit.terms().dataset = dataset_id_from_json(*id);
+  }
+}
+
+Answer refusal_answer(const Fault& fault) {
+  Json refusal = refusal_json(fault);
+  if (const auto* outdated = dynamic_cast<const Outdated*>(&fault)) refusal["revision"] = outdated->revision;
+  return {static_cast<int>(fault.kind), dump(refusal)};
 }
 
 }  // namespace dlvr

@@ -13,6 +13,9 @@ namespace dlvr {
 
 class Caller;
 
+// Which keys of its query can tie a call to what its caller has seen.
+enum class Pins { none, as_of, as_of_or_id };
+
 struct Call {
   // The name at `index`, as a number. Throws a Fault that calls it `what`.
   uint32_t number(size_t index, const char* what) const;
@@ -34,6 +37,8 @@ struct Call {
   Async<> require_stated_checksum();
   // The query's keys and values, as text.
   Json query_json() const;
+  // Narrows the permit by the query's `dataset_id` and `as_of`. Throws if it has one that the call would ignore.
+  void read_pins(Pins pins);
 
   ApiContext& api;
   Caller& caller;
@@ -59,6 +64,6 @@ struct Answer {
 };
 
 inline Answer json_answer(const Json& json) { return {200, dump(json)}; }
-inline Answer refusal_answer(const Fault& fault) { return {static_cast<int>(fault.kind), dump(refusal_json(fault))}; }
+Answer refusal_answer(const Fault& fault);
 
 }  // namespace dlvr

@@ -1,9 +1,6 @@
 #include "gateway/api/change_route.h"
 
-#include <charconv>
-
 #include "common/net/result_by.h"
-#include "common/protocol/dataset_json.h"
 #include "gateway/access/timely_edit.h"
 #include "gateway/api/caller.h"
 
@@ -13,21 +10,11 @@ namespace {
 // A long description goes to the catalog as text, and comes back.
 constexpr double kSlowestCatalogBytesPerS = 20e3;
 
-Revision revision_from(const JsonField& field) {
-  const std::string& text = field.text();
-  Revision revision = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), revision);
-  if (error != std::errc() || end != text.data() + text.size()) field.refuse("must be a revision of the catalog");
-  return revision;
-}
-
 Async<Answer> answer_or_outdated(std::shared_ptr<Call> call, Async<Answer> (*answer)(Call&)) {
   try {
     co_return co_await answer(*call);
   } catch (const Outdated& outdated) {
-    Json refusal = refusal_json(outdated);
-    refusal["revision"] = outdated.revision;
-    co_return Answer{static_cast<int>(outdated.kind), dump(refusal)};
+    co_return refusal_answer(outdated);
   }
 }
 
@@ -50,14 +37,9 @@ std::function<bool()> hang_up_of(Caller& caller) {
 
 Async<Answer> carry_out(Call& call, Async<Answer> (*answer)(Call&)) {
   const Time deadline = Clock::now() + kLongestChange + from_seconds(call.body.size() / kSlowestCatalogBytesPerS);
-  const Json query = call.query_json();
-  Terms terms;
-  terms.is_given_up = [deadline, has_hung_up = hang_up_of(call.caller)] {
+  call.permit.terms().is_given_up = [deadline, has_hung_up = hang_up_of(call.caller)] {
     return Clock::now() > deadline || has_hung_up();
   };
-  if (const auto as_of = JsonField(query).find("as_of")) terms.as_of = revision_from(*as_of);
-  if (const auto id = JsonField(query).find("dataset_id")) terms.dataset = dataset_id_from_json(*id);
-  call.permit.narrow(std::move(terms));
 
   // What has reached the catalog must still be told to the holders, so the work outlives the answer.
   const auto owned = std::make_shared<Call>(std::move(call));
@@ -79,10 +61,9 @@ Async<Answer> answer_in_time(Call& call, Async<Answer> (*answer)(Call&)) {
 
 Async<Answer> save_in_time(Call& call, Async<Answer> (*answer)(Call&)) {
   const auto may_be_saved = std::make_shared<bool>();
-  Terms terms = call.permit.terms();
+  Terms& terms = call.permit.terms();
   terms.stop = call.deadline->stop();
   terms.on_commit = [may_be_saved] { *may_be_saved = true; };
-  call.permit.narrow(std::move(terms));
   try {
     co_return co_await answer_in_time(call, answer);
   } catch (const Fault& fault) {

@@ -5,6 +5,7 @@
 #include "common/net/time_slice.h"
 #include "common/protocol/dataset_json.h"
 #include "gateway/api/change_route.h"
+#include "gateway/api/making.h"
 #include "gateway/api/reduction_route.h"
 
 namespace dlvr {
@@ -51,7 +52,7 @@ std::optional<AppendRequest> growth_of(const Dataset& source, Dataset copy) {
 }
 
 Async<DatasetState> find_or_create_copy(Call& call, const DatasetState& source, const CopyRequest& request) {
-  std::optional<DatasetState> copy = co_await call.api.data.find_dataset(request.name);
+  std::optional<DatasetState> copy = co_await find_begun(call);
   if (!copy) {
     call.require_wanted();
     const Dataset description = description_of_copy(source, request);
@@ -73,7 +74,7 @@ Async<DatasetState> find_or_create_copy(Call& call, const DatasetState& source, 
 
 Async<Answer> post_copy(Call& call) {
   DataService& data = call.api.data;
-  call.permit.narrow({.is_given_up = hang_up_of(call.caller)});
+  call.permit.terms().is_given_up = hang_up_of(call.caller);
   const Tally share = call.api.quotas.open_stream(call.permit.token_hash());
   const auto parse = [&] { return CopyRequest(call.names[0], parse_json(call.body, "the request")); };
   const CopyRequest request = co_await call.off_loop(parse);
@@ -85,12 +86,13 @@ Async<Answer> post_copy(Call& call) {
   from.dataset_id = source.id;
   const DatasetState copy = co_await find_or_create_copy(call, source, request);
   BlockPath to{.dataset = request.name, .dataset_id = copy.id};
-  call.permit.narrow({.dataset = copy.id, .is_given_up = hang_up_of(call.caller)});
+  co_await keep_to(call, copy.id, request.wants_progress);
   const auto compare = [&] { return growth_of(source.description, copy.description); };
   const std::optional<AppendRequest> growth = co_await call.off_loop(compare);
 
   const uint32_t timesteps = source.description.timesteps;
   size_t left_out = 0;
+  std::exception_ptr failure;
   try {
     if (growth) co_await data.append(to.dataset, *growth, DataService::Filler::uploads, call.permit);
     for (TimeSlice slice; to.timestep < timesteps; from.timestep = ++to.timestep) {
@@ -99,23 +101,27 @@ Async<Answer> post_copy(Call& call) {
       co_await slice.yield_if_spent();
     }
   } catch (const Fault& fault) {
-    if (fault.reason != "sealed") throw;
-    // The usual advice would be to copy this unfinished copy.
-    throw Fault(fault.kind, fault.reason,
-                fmt::format("the copy \"{0}\" is sealed, since it was made before a loss of the catalog, and it lacks "
-                            "part of \"{1}\". Copy that to another name: `dlvr dataset copy {1} NEW`",
-                            request.name, request.source));
+    failure = std::current_exception();
+    if (fault.reason == "sealed") {
+      // The usual advice would be to copy this unfinished copy.
+      throw Fault(
+          fault.kind, fault.reason,
+          fmt::format("the copy \"{0}\" is sealed, since it was made before a loss of the catalog, and it lacks "
+                      "part of \"{1}\". Copy that to another name: `dlvr dataset copy {1} NEW`",
+                      request.name, request.source));
+    }
+    if (fault.kind != FaultKind::unavailable) throw;
   }
+  if (failure || left_out > 0) co_await require_sources_there(call, std::span(&source, 1));
+  if (failure) std::rethrow_exception(failure);
   if (left_out > 0) {
     throw Fault(FaultKind::unavailable, "no_live_copy",
                 fmt::format("{} blocks of \"{}\" have no live copy, and all others are copied. Repeat this once their "
                             "holders are back, or upload them to \"{}\".",
                             left_out, request.source, request.name));
   }
-  to.timestep = 0;
-  const DatasetState saved = co_await data.dataset(to);
-  const auto write = [&] { return Answer{200, dump({{"status", "ok"}, {"dataset", to_json(saved)}}) + '\n'}; };
-  co_return co_await call.off_loop(write);
+  data.require_wholly_known(source.id);
+  co_return co_await answer_made(call);
 }
 
 }  // namespace dlvr

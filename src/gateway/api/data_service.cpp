@@ -57,8 +57,8 @@ NoTime no_time_for_catalog(FrameLimit frame) {
   return NoTime(std::clamp(2 * frame.limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
 }
 
-void require_no_seams(const Dataset& dataset, const BlockTable& table) {
-  if (!table.has_seams(table.key().timestep < dataset.rounded_timesteps ? Margins::rounded : Margins::exact)) return;
+void require_no_seams(const DatasetEntry& dataset, const BlockTable& table) {
+  if (!table.has_seams(dataset.margins_of(table.key().timestep))) return;
   throw Fault(FaultKind::conflict, "margins_differ",
               "timestep: its blocks' margins are not exactly their neighbours' voxels, as when uploads of two volumes "
               "have met, or its pieces were rounded differently. Delete the dataset and load it again, or draw the "
@@ -260,7 +260,7 @@ struct DataService::Parts {
                        dataset->description.name, block_table.proven_count(), block_table.block_count())},
           dataset);
     }
-    require_no_seams(dataset->description, block_table);
+    require_no_seams(*dataset, block_table);
     ReadyTimestep ready{.replicas = block_table.shared_replicas()};
     ready.facts = co_await facts.get(block_table);
     ready.newest_replicas = [this, key = ready.facts->key, content = ready.facts->content] {
@@ -337,7 +337,7 @@ Async<void> DataService::require_compared_margins(TimestepKey key, FrameLimit fr
     co_await parts_->examiner.hasten(key, frame.after(kFramePatience));
     if (const BlockTable* now = context.catalog.replica().find(key); now && now->is_complete()) table = *now;
   }
-  if (table.unsummed_pages().empty()) co_return require_no_seams(dataset->description, table);
+  if (table.unsummed_pages().empty()) co_return require_no_seams(*dataset, table);
   throw Fault(FaultKind::conflict, "margins_unchecked",
               fmt::format("timestep: an earlier release saved it in \"{}\", and holders must read all its blocks once "
                           "to compare their margins. Ask again when they have, or give \"unchecked_margins\": true to "
@@ -461,6 +461,7 @@ Async<void> DataService::delete_hidden(DatasetId id, Permit permit) {
 
 Async<std::string> DataService::keep_hidden(DatasetId id, Permit permit) {
   co_await parts_->context.catalog.catch_up();
+  co_await parts_->recovery.require_known_names();
   co_return co_await dlvr::keep_hidden(parts_->context, parts_->revocations, id, std::move(permit));
 }
 
@@ -578,6 +579,10 @@ Async<size_t> DataService::copy(BlockPath from, BlockPath to, Permit permit, std
   const size_t left_out = co_await copy_timestep(context, parts_->layouts, source, target, std::move(tick));
   co_await parts_->read_summaries_if_complete(target.key());
   co_return left_out;
+}
+
+void DataService::require_wholly_known(DatasetId source) const {
+  dlvr::require_wholly_known(parts_->context.catalog.directory(), source);
 }
 
 Async<Listing<std::vector<BlockHolder>>> DataService::block_holders(BlockPath path) {

@@ -141,6 +141,7 @@ class DataService {
   Async<void> derive(BlockPath path, const wire::Formula& formula, Permit permit, std::function<Async<>(double)> tick);
   // See gateway/reduce/copying.h.
   Async<size_t> copy(BlockPath from, BlockPath to, Permit permit, std::function<Async<>(double)> tick);
+  void require_wholly_known(DatasetId source) const;
 
   // The bodies and answers are the messages of common/protocol/ingest.proto.
   Async<std::string> plan_ingest(std::string body, Permit permit);

@@ -3,6 +3,7 @@
 #include "common/protocol/append_request.h"
 #include "common/protocol/dataset_json.h"
 #include "gateway/api/change_route.h"
+#include "gateway/api/making.h"
 #include "gateway/api/reduction_route.h"
 #include "gateway/reduce/request.h"
 
@@ -114,18 +115,35 @@ Async<> rehearse(DataService& data, const Derivation& derivation, ReductionHooks
   co_await data.reduce(statistics, hooks);
 }
 
+Async<> derive_all(Call& call, const Derivation& derivation, BlockPath path, const ReductionHooks& hooks) {
+  DataService& data = call.api.data;
+  for (size_t n = 0; n < derivation.timesteps.size(); ++n) {
+    path.timestep = derivation.timesteps[n];
+    const std::function tick = [&](double done) {
+      return hooks.tick(std::lerp(kCheckingShare, 1.0, (n + done) / derivation.timesteps.size()));
+    };
+    co_await data.derive(path, derivation.formula, call.permit, tick);
+  }
+  // These may have lost blocks. They come last, so that one which cannot be restored keeps no new one back.
+  for (const uint32_t timestep : derivation.ready_before) {
+    path.timestep = timestep;
+    const std::function tick = [&](double) { return hooks.tick(1); };
+    co_await data.derive(path, derivation.formula, call.permit, tick);
+  }
+}
+
 }  // namespace
 
 Async<Answer> post_derivation(Call& call) {
   DataService& data = call.api.data;
-  call.permit.narrow({.is_given_up = hang_up_of(call.caller)});
+  call.permit.terms().is_given_up = hang_up_of(call.caller);
   const Tally share = call.api.quotas.open_stream(call.permit.token_hash());
   const auto parse = [&] { return Derivation(call.names[0], parse_json(call.body, "the request")); };
   Derivation derivation = co_await call.off_loop(parse);
   const ReductionHooks hooks = hooks_for(call, derivation.wants_progress);
   const FairShare::Share turn = co_await turn_to_reduce(call, hooks);
 
-  const std::optional<DatasetState> earlier = co_await data.find_dataset(call.names[0]);
+  const std::optional<DatasetState> earlier = co_await find_begun(call);
   std::vector<DatasetState> sources;
   for (const std::string& name : derivation.inputs.names) {
     const BlockPath path{name};
@@ -147,24 +165,20 @@ Async<Answer> post_derivation(Call& call) {
     const DatasetState created = co_await data.create_dataset(derivation.dataset, call.permit);
     path.dataset_id = created.id;
   }
-  call.permit.narrow({.dataset = path.dataset_id, .is_given_up = hang_up_of(call.caller)});
+  co_await keep_to(call, *path.dataset_id, derivation.wants_progress);
   if (growth) co_await data.append(path.dataset, *growth, DataService::Filler::derivation, call.permit);
-  for (size_t n = 0; n < derivation.timesteps.size(); ++n) {
-    path.timestep = derivation.timesteps[n];
-    const std::function tick = [&](double done) {
-      return hooks.tick(std::lerp(kCheckingShare, 1.0, (n + done) / derivation.timesteps.size()));
-    };
-    co_await data.derive(path, derivation.formula, call.permit, tick);
+  std::exception_ptr failure;
+  try {
+    co_await derive_all(call, derivation, path, hooks);
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::unavailable) throw;
+    failure = std::current_exception();
   }
-  // These may have lost blocks. They come last, so that one which cannot be restored keeps no new one back.
-  for (const uint32_t timestep : derivation.ready_before) {
-    path.timestep = timestep;
-    const std::function tick = [&](double) { return hooks.tick(1); };
-    co_await data.derive(path, derivation.formula, call.permit, tick);
+  if (failure) {
+    co_await require_sources_there(call, sources);
+    std::rethrow_exception(failure);
   }
-  const DatasetState saved = co_await data.dataset(path);
-  const auto write = [&] { return Answer{200, dump({{"status", "ok"}, {"dataset", to_json(saved)}}) + '\n'}; };
-  co_return co_await call.off_loop(write);
+  co_return co_await answer_made(call);
 }
 
 }  // namespace dlvr

@@ -34,8 +34,7 @@ constexpr std::chrono::milliseconds kAcknowledgementTick(2), kShortestRetransmis
 
 // Whether it can harm nothing that is made after it.
 bool is_pinned(const Route& route, const Call& call) {
-  const Json query = call.query_json();
-  return route.path.starts_with("/v1/ingest/") || query.contains("as_of") || query.contains("dataset_id");
+  return route.path.starts_with("/v1/ingest/") || call.permit.terms().is_pinned();
 }
 
 // Closing with unread bytes would reset the connection, and many clients read nothing until they have sent all.
@@ -129,6 +128,7 @@ class Exchange {
       co_await upgrade();
       co_return std::nullopt;
     }
+    if (route.writes()) call.read_pins(route.pins());
     const size_t most_bytes = co_await admit_body(route, call, stated_bytes);
     Tally held_body;
     if (const size_t bytes = stated_bytes.value_or(most_bytes); route.body == Body::other && bytes > kMaxRequestBytes)
@@ -139,13 +139,13 @@ class Exchange {
     arriving.reset();
     if (!call.transfer) api_.quotas.count_bytes(permit_.token_hash(), call.body.size() - counted_bytes, Clock::now());
     const bool may_be_late = Clock::now() > awaited_since_ + kShortestRetransmission;
-    if (may_be_late && !only_reads_ && route.method != "GET" && !is_pinned(route, call)) co_await require_listener();
+    if (may_be_late && route.writes() && !is_pinned(route, call)) co_await require_listener();
     co_await api_.data.confirm(permit_);
     require_service();
     if (route.body == Body::block) co_await call.require_stated_checksum();
     call.send_line = std::bind_front(&Exchange::send_line, this);
     Answer answer = co_await route.answer(call);
-    if (only_reads_ || route.method == "GET") {
+    if (!route.writes()) {
       co_await api_.data.confirm(permit_);
       transfer_ = std::move(call.transfer);
       if (route.rights && !transfer_) unread_ = api_.quotas.hold_unread(permit_.token_hash(), answer.body.size());

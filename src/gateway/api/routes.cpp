@@ -191,9 +191,7 @@ Async<std::shared_ptr<const void>> turn_with_holders(Call& call, size_t bytes) {
 }
 
 Async<Answer> put_block(Call& call) {
-  Terms terms = call.permit.terms();
-  terms.turn_with_holders = [&call](size_t bytes) { return turn_with_holders(call, bytes); };
-  call.permit.narrow(std::move(terms));
+  call.permit.terms().turn_with_holders = [&call](size_t bytes) { return turn_with_holders(call, bytes); };
   co_await call.api.data.save_block(call.upload, std::move(call.body), call.permit);
   co_return done();
 }
@@ -393,7 +391,7 @@ Async<size_t> admit_body(const Route& route, Call& call, std::optional<uint64_t>
 
   call.upload = block_path(call);
   // Whoever has given up on it may have meant an earlier dataset of that name.
-  if (!call.upload.dataset_id) call.permit.narrow({.is_given_up = hang_up_of(call.caller)});
+  if (!call.permit.terms().is_pinned()) call.permit.terms().is_given_up = hang_up_of(call.caller);
   const auto expected = std::make_shared<ExpectedUpload>(ExpectedUpload{call.upload});
   co_await call.deadline->run(call.caller, ExpectedUpload::look_up(call.api.data, expected));
   call.upload = expected->path;

@@ -14,6 +14,14 @@ struct Route {
     return rights == Rights::read ? CallKind::read : CallKind::change;
   }
 
+  bool writes() const { return rights > Rights::read && method != "GET"; }
+  Pins pins() const {
+    if (path.starts_with("/v1/datasets/")) return Pins::as_of_or_id;
+    const bool changes_a_name =
+        path.starts_with("/v1/tokens") || path.starts_with("/v1/gateways") || path.starts_with("/v1/holders");
+    return changes_a_name && !path.ends_with("/check") ? Pins::as_of : Pins::none;
+  }
+
   std::string_view method, path;
   std::optional<Rights> rights;  // None: it needs no token.
   Body body;

@@ -115,6 +115,7 @@ Async<wire::IngestPlan> plan_ingest(Context& context, Recovery& recovery, Layout
   const std::vector<BlockId> blocks = blocks_asked_for(request, tree);
   co_await require_uploadable(context, target, blocks);
   co_await require_not_forgotten(context, recovery, target, blocks);
+  if (!request.blocks().empty()) co_await have_margins_judged_exactly(context, target);
   wire::IngestPlan plan;
   if (!request.blocks().empty()) plan = co_await place_blocks(context, layouts, target, request, blocks);
   plan.set_dataset(dataset->id);

@@ -224,12 +224,11 @@ Async<> spread_and_commit(Context& context, const UploadTarget& target, std::vec
 // A want of holders or of the catalog is no definite refusal: the same bytes are likely to be sent again.
 Async<> save_in_order(Context& context, UploadTarget target, std::vector<Pending> blocks) {
   const auto may_be_saved = std::make_shared<bool>();
-  Terms terms = target.permit.terms();
+  Terms& terms = target.permit.terms();
   terms.on_commit = [may_be_saved, tell_caller = terms.on_commit] {
     *may_be_saved = true;
     if (tell_caller) tell_caller();
   };
-  target.permit.narrow(std::move(terms));
   std::exception_ptr failure;
   try {
     co_await spread_and_commit(context, target, blocks);
@@ -287,6 +286,7 @@ Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, Upl
     throw Fault(FaultKind::bad_input, "bad_input",
                 fmt::format("body: this block with its margin has {} bytes, not {}", shape.bytes, upload.size()));
   }
+  co_await have_margins_judged_exactly(context, target);
   const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);
   target.require_standing(context.catalog.directory());
   const Cubes cubes(block_table.tree(), block_table.cluster_edge());

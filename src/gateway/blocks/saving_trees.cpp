@@ -35,6 +35,7 @@ Async<> record_unless_known(Context& context, const UploadTarget& target, const 
 }  // namespace
 
 Async<> save_tree(Context& context, Recovery& recovery, UploadTarget target, BlockTree tree) {
+  target.require_standing(context.catalog.directory());
   const Dataset& description = target.dataset->description;
   if (!description.refined) {
     if (tree.is_uniform()) co_return;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "catalog/records/deletions.h"
+#include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 
 namespace dlvr {
@@ -28,7 +29,7 @@ void require_same(const Directory& directory, const std::string& name, DatasetId
 }  // namespace
 
 void UploadTarget::require_standing(const Directory& directory) const {
-  permit.require();
+  permit.require_for_dataset(dataset->description.name);
   require_same(directory, dataset->description.name, dataset->id);
 }
 
@@ -58,6 +59,23 @@ Async<> require_not_forgotten(Context& context, Recovery& recovery, UploadTarget
   if (!is_repeat && is_sealed(context.catalog.directory(), *target.dataset)) is_repeat = co_await are_on_record();
   if (!is_repeat) require_unsealed(context.catalog.directory(), *target.dataset);
   target.require_standing(context.catalog.directory());
+}
+
+Async<> have_margins_judged_exactly(Context& context, UploadTarget target) {
+  if (target.dataset->margins_of(target.timestep) == Margins::exact) co_return;
+  const BlockTable table = co_await context.block_table(target.dataset, target.timestep);
+  if (table.saved_count() > 0) co_return;
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    target.require_standing(directory);
+    DatasetEntry dataset = *directory.find(target.dataset->id);
+    if (!dataset.exact_timesteps.insert(target.timestep).second) return;
+    if (is_closed(directory, dataset)) throw closed_meanwhile();
+    require_unsealed(directory, dataset);
+    ++dataset.edits;
+    txn.puts.push_back({keys::kDatasets + dataset.description.name, dataset.encode()});
+  };
+  co_await context.catalog.edit(plan);
+  co_await context.notes.spread();
 }
 
 }  // namespace dlvr

@@ -14,7 +14,7 @@ struct UploadTarget {
   TimestepKey key() const { return {dataset->id, timestep}; }
   const Geometry& geometry() const { return dataset->description.geometry; }
 
-  // Throws if the token has been revoked, or the dataset deleted.
+  // Throws if the token has been revoked, or the dataset is deleted, or is newer than the caller has seen.
   void require_standing(const Directory& directory) const;
 
   DatasetPtr dataset;
@@ -31,5 +31,9 @@ Async<BlockTree> tree_to_fill(Context& context, Recovery& recovery, DatasetPtr d
 
 // Throws an unavailable Fault if the catalog may have forgotten that one of these blocks is saved, or deleted.
 Async<> require_not_forgotten(Context& context, Recovery& recovery, UploadTarget target, std::vector<BlockId> blocks);
+
+// Call it before the timestep's first block is saved. Margins may be rounded only where an earlier release has saved
+// some.
+Async<> have_margins_judged_exactly(Context& context, UploadTarget target);
 
 }  // namespace dlvr

@@ -161,7 +161,7 @@ PlacementWeights Roster::weights() const {
   }
   for (const auto& [name, dataset] : catalog_.directory().datasets) {
     const auto first = catalog_.replica().trees().find({dataset->id, 0});
-    const BlockTree tree =
+    const PackedTree tree =
         first == catalog_.replica().trees().end() ? dataset->description.geometry : first->second.tree;
     data_bytes += static_cast<double>(timestep_bytes(tree)) * dataset->description.timesteps;
   }

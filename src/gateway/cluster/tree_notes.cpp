@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kNotesForEachCall = 32;
 
-void add_note(wire::KeepTrees& request, const TimestepKey& timestep, const BlockTree& tree) {
+void add_note(wire::KeepTrees& request, const TimestepKey& timestep, const PackedTree& tree) {
   wire::TreeNote& note = *request.add_notes();
   *note.mutable_of() = to_wire(timestep);
   note.set_splits(std::string(tree.packed()));
@@ -57,7 +57,7 @@ void plan_tree(const Context& context, const TimestepKey& timestep, const BlockT
   const Families families(replica.directory());
   for (const DatasetId member : families.members_with(timestep.dataset)) {
     const auto like = replica.trees().find({member, timestep.timestep});
-    if (like != replica.trees().end() && like->second.tree == tree) recorded.cluster_edge = like->second.cluster_edge;
+    if (like != replica.trees().end() && like->second.tree.is(tree)) recorded.cluster_edge = like->second.cluster_edge;
   }
   const std::string key = keys::of(keys::kReplicas, timestep);
   txn.unchanged.emplace_back(key, 0);

@@ -39,7 +39,7 @@ RegionCopies parse_region_copies(const std::string& text, int64_t part_copies) {
   return copies;
 }
 
-uint64_t timestep_bytes(const BlockTree& tree) {
+uint64_t timestep_bytes(const PackedTree& tree) {
   if (!tree.is_uniform()) return tree.leaf_count() * block_bytes(tree);
   const Geometry& geometry = tree.geometry();
   uint64_t bytes = 0;

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "common/volume/block_tree.h"
+#include "catalog/records/packed_tree.h"
 #include "common/volume/keys.h"
 
 namespace dlvr {
@@ -32,6 +32,6 @@ struct RegionSet {
 std::vector<RegionSet> region_sets(const Geometry& geometry, const RegionCopies& wanted);
 
 // The bytes of one copy of every block. With splits, every leaf counts as the largest.
-uint64_t timestep_bytes(const BlockTree& tree);
+uint64_t timestep_bytes(const PackedTree& tree);
 
 }  // namespace dlvr

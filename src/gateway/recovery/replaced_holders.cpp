@@ -31,10 +31,9 @@ Async<> note_replaced_holders(Context& context) {
   auto holdings = co_await run_on(context.workers, count);
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     if (directory.is_lost || directory.generation != generation) return;
-    const Revision upgraded = directory.changed.contains(keys::kFormat) ? directory.changed.at(keys::kFormat) : 0;
     for (auto [name, holder] : directory.holders) {
       if (!is_missed(holder) || !missed.contains(holder.id()) || holdings[holder.id()].copies > 0) continue;
-      if (directory.recovering && changed[keys::kHolders + name] >= upgraded) continue;
+      if (directory.recovering && changed[keys::kHolders + name] >= directory.format_since) continue;
       holder.set_replaced(true);
       if (txn.puts.size() < kMaxTxnOperations / 2)
         txn.puts.push_back({keys::kHolders + name, holder.SerializeAsString()});

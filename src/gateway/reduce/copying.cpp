@@ -1,7 +1,8 @@
 #include "gateway/reduce/copying.h"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
+#include "catalog/records/recovering.h"
 #include "common/protocol/convert.h"
 #include "gateway/blocks/bulk_threads.h"
 
@@ -17,6 +18,8 @@ class TimestepCopier {
     co_await tick(0);
     const BlockTable from = co_await source_table();
     if (from.saved_count() == 0) co_return 0;
+    if (source_->margins_of(target_.timestep) == Margins::exact)
+      co_await have_margins_judged_exactly(context_, target_);
     const BlockTable to = co_await context_.block_table(target_.dataset, target_.timestep);
     lost_ = co_await blocks_without_copies(context_, to);
     const auto count_wanted = [&] {
@@ -99,6 +102,24 @@ class TimestepCopier {
 Async<size_t> copy_timestep(Context& context, Layouts& layouts, DatasetPtr source, UploadTarget target, Tick tick) {
   TimestepCopier copier(context, layouts, std::move(source), std::move(target));
   co_return co_await copier.run(std::move(tick));
+}
+
+void require_wholly_known(const Directory& directory, DatasetId source) {
+  const DatasetPtr dataset = directory.find(source);
+  if (!dataset || !is_sealed(directory, *dataset)) return;
+  std::set<std::string> groups;
+  std::vector<std::string> may_return;
+  for (const auto& [name, holder] : directory.holders) {
+    if (!may_have_forgotten_blocks_of(directory, holder.id())) continue;
+    groups.insert(holder.group().empty() ? "that of " + name : holder.group());
+    if (!holder.revoked()) may_return.push_back(name);
+  }
+  if (groups.size() < kCopies || may_return.empty()) return;
+  throw Fault(FaultKind::conflict, "not_recovered",
+              fmt::format("all that is on record of \"{0}\" is copied, but holders that have not been heard since the "
+                          "catalog was lost may have more of it. So keep \"{0}\", and repeat this once they are back, "
+                          "or `dlvr keys revoke` has shut them out for good: {1}",
+                          dataset->description.name, fmt::join(may_return, ", ")));
 }
 
 }  // namespace dlvr

@@ -76,7 +76,7 @@ void RegionDirector::report(ClusterStatus& cluster) {
   std::map<DatasetId, RegionProgress> by_dataset;
   for (const auto& [of, block_table] : context_.catalog.replica().block_tables()) {
     if (!block_table.is_complete()) continue;
-    block_bytes += kCopies * timestep_bytes(block_table.tree());
+    block_bytes += kCopies * timestep_bytes(block_table.packed_tree());
     for (const RegionSet& set : sets_of(block_table)) {
       const size_t copies = map_.count_copies(key_of(block_table, set));
       status.copies += copies;
@@ -218,7 +218,7 @@ void RegionDirector::note_failure(const RegionOrder& order, const Fault& fault) 
 
 const std::vector<RegionSet>& RegionDirector::sets_of(const BlockTable& block_table) {
   static const std::vector<RegionSet> none;
-  if (!block_table.tree().is_uniform()) return none;
+  if (!block_table.packed_tree().is_uniform()) return none;
   const DatasetId dataset = block_table.key().dataset;
   if (!sets_.contains(dataset)) sets_[dataset] = region_sets(block_table.geometry(), copies_);
   return sets_[dataset];

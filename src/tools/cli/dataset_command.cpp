@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 #include <fmt/ranges.h>
 
-#include "common/protocol/dataset.h"
+#include "common/protocol/dataset_json.h"
 #include "tools/cli/command.h"
 #include "tools/cli/make_dataset.h"
 #include "tools/client/change.h"
@@ -11,7 +11,7 @@ namespace {
 
 struct DatasetOptions {
   AccessOptions access;
-  std::string name, source, beside;
+  std::string name, source, beside, id;
   bool json = false;
 };
 
@@ -30,7 +30,10 @@ void list_datasets(const DatasetOptions& options) {
 void delete_dataset(const DatasetOptions& options) {
   validate_name(options.name);
   Client client(options.access.access());
-  call_for_change(client, "DELETE", "/v1/datasets/" + options.name);
+  const std::string path = "/v1/datasets/" + options.name;
+  if (options.id.empty()) return void(call_for_change(client, "DELETE", path));
+  const Json stated = {{"--id", options.id}};
+  client.call_json("DELETE", path + "?dataset_id=" + id_text(dataset_id_from_json(JsonField(stated)["--id"])));
 }
 
 void move_dataset(const DatasetOptions& options) {
@@ -57,6 +60,7 @@ const Command kDataset(Topic::data, [](CLI::App& program) {
   CLI::App& remove = *command.add_subcommand("delete", "Delete a dataset and all its blocks, for good");
   options->access.add_to(remove);
   remove.add_option("name", options->name, "The dataset")->required();
+  remove.add_option("--id", options->id, "Delete it only if it has this id");
   remove.callback([options] { delete_dataset(*options); });
   CLI::App& copy = *command.add_subcommand("copy", "Have the holders copy every saved block into a new dataset");
   options->access.add_to(copy);

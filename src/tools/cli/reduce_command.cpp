@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "common/base/fault.h"
+#include "common/base/printable.h"
 #include "tools/cli/command.h"
 #include "tools/cli/timestep_list.h"
 #include "tools/cli/upload_options.h"
@@ -153,7 +154,7 @@ void run(const ReduceOptions& options, const char* kind) {
   call(options, options.request(kind), [&](const Json& result) {
     if (options.json) return fmt::print("{}\n", dump(result));
     if (const std::string units = result.value("integral_units", ""); !has_heading && !units.empty())
-      fmt::print(stderr, "The integral is in {}.\n", units);
+      fmt::print(stderr, "The integral is in {}.\n", printable(units));
     print_rows(result, {}, has_heading);
   });
 }

@@ -11,6 +11,7 @@ namespace {
 struct TokenOptions {
   AccessOptions access;
   std::string user, rights = "read";
+  int64_t as_of = 0;
 };
 
 void create_token(const TokenOptions& options) {
@@ -23,7 +24,20 @@ void create_token(const TokenOptions& options) {
 void revoke_token(const TokenOptions& options) {
   validate_name(options.user);
   Client client(options.access.access());
-  call_for_change(client, "DELETE", "/v1/tokens/" + options.user);
+  const std::string path = "/v1/tokens/" + options.user;
+  int64_t as_of = options.as_of;
+  try {
+    if (as_of == 0) return void(call_for_change(client, "DELETE", path, nullptr, &as_of));
+    client.call_json("DELETE", fmt::format("{}?as_of={}", path, as_of));
+  } catch (const Outdated&) {
+    if (options.as_of == 0) throw;
+    fmt::print("the earlier token is revoked, and {} keeps the one that was made since\n", options.user);
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::unavailable || as_of == 0) throw;
+    throw Fault(fault.kind, fault.reason,
+                fmt::format("{}. Repeat it as `dlvr token revoke {} --as-of {}`, which spares a later token",
+                            fault.what(), options.user, as_of));
+  }
 }
 
 void list_tokens(const TokenOptions& options) {
@@ -45,7 +59,10 @@ const Command kToken(Topic::operating, [](CLI::App& program) {
       ->check(CLI::IsMember({"read", "write", "admin"}))
       ->capture_default_str();
   add("list", "List the users and their rights", list_tokens);
-  add("revoke", "End a user's token", revoke_token).add_option("user", options->user, "Whose it is")->required();
+  CLI::App& revoke = add("revoke", "End a user's token", revoke_token);
+  revoke.add_option("user", options->user, "Whose it is")->required();
+  revoke.add_option("--as-of", options->as_of, "Spare a token that is newer than this revision of the catalog")
+      ->check(CLI::PositiveNumber);
   command.footer("Example:\n  dlvr token create --dir demo ada --rights write > ada.token");
 });
 

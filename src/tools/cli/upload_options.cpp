@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include "common/base/machine.h"
+#include "common/base/printable.h"
 #include "common/protocol/dataset_json.h"
 #include "tools/ingest/progress_line.h"
 #include "tools/ingest/uploader.h"
@@ -37,10 +38,10 @@ std::string understood(const Dataset& dataset, const std::vector<std::string>& k
     const std::string end = first < last ? fmt::format(" to {:g}", dataset.times.at(last)) : "";
     times = with_units(fmt::format("time {:g}{}", dataset.times.at(first), end), dataset.time_units);
   }
-  return fmt::format(
+  return printable(fmt::format(
       "{}: {} voxels of {}, in {}; axes {}; {}; {}; {}", dataset.name, fmt::join(dataset.geometry.shape, " x "),
       dataset.field.empty() ? "an unnamed field" : dataset.field, dataset.units.empty() ? "no units" : dataset.units,
-      axes, lengths("origin", dataset.geometry.origin, 0), lengths("spacing", dataset.geometry.spacing, 1), times);
+      axes, lengths("origin", dataset.geometry.origin, 0), lengths("spacing", dataset.geometry.spacing, 1), times));
 }
 
 }  // namespace
@@ -159,6 +160,7 @@ Dataset UploadOptions::describe(Dataset found, size_t count) const {
 Json UploadOptions::description_for(const Dataset& dataset, const std::vector<std::string>& known) const {
   Json json = to_json(dataset);
   if (beside_.empty()) return json;
+  json["refined"] = dataset.refined;
   if (!block_ && !dataset.refined) json.erase("block");
   if (origin_.empty() && std::ranges::count(known, "origin") == 0) json.erase("origin");
   if (spacing_.empty() && std::ranges::count(known, "spacing") == 0) json.erase("spacing");

@@ -15,9 +15,11 @@ std::optional<int64_t> revision_if_outdated(const HttpAnswer& answer) {
 
 }  // namespace
 
-Json call_for_change(Client& client, const std::string& method, const std::string& path, const Json& body) {
+Json call_for_change(Client& client, const std::string& method, const std::string& path, const Json& body,
+                     int64_t* as_of) {
   const std::string text = body.is_null() ? "" : dump(body);
   const auto call_as_of = [&](int64_t revision) {
+    if (as_of != nullptr) *as_of = revision;
     return client.call({method, fmt::format("{}?as_of={}", path, revision), text});
   };
   HttpAnswer answer = call_as_of(0);

@@ -7,9 +7,11 @@
 #include <boost/beast/http.hpp>
 #include <fmt/core.h>
 
+#include "common/base/printable.h"
 #include "common/http/from_memory.h"
 #include "common/http/link_headers.h"
 #include "common/protocol/json.h"
+#include "common/protocol/outdated.h"
 #include "tools/client/line.h"
 
 namespace dlvr {
@@ -34,7 +36,8 @@ std::string body_or_throw(HttpAnswer answer) {
     throw Fault(kind, "bad_answer",
                 fmt::format("something other than a gateway answered, with status {}", answer.status));
   }
-  throw Fault(kind, refusal.value("reason", "refused"), refusal.value("message", "refused"));
+  if (refusal.contains("revision")) throw Outdated(refusal["revision"]);
+  throw Fault(kind, refusal.value("reason", "refused"), printable(refusal.value("message", "refused")));
 }
 
 struct GatewayConnection::State {

@@ -4,6 +4,7 @@
 
 #include "common/base/fault.h"
 #include "common/http/from_memory.h"
+#include "tools/client/change.h"
 
 namespace dlvr {
 namespace {
@@ -50,6 +51,7 @@ void call_with_progress(Client& client, const std::string& path, Json& request,
     ++heard.lines;
     if (line.at("status") == "ok") ++heard.results;
     if (line.at("status") == "running") {
+      if (line.contains("dataset_id")) take(line);
       progress(line.at("done"));
     } else if (line.at("status") == "refused") {
       if (const std::string reason = line.at("reason"); is_for_want_of_catalog(reason))
@@ -108,11 +110,16 @@ void call_reduction(Client& client, Json request, const std::function<void(const
 Json call_to_make(Client& client, const std::string& name, const std::string& how, Json request,
                   const std::function<void(double)>& progress) {
   Json description;
+  std::string id;  // Once it has begun, another gateway may only carry on with that dataset.
   const auto take_line = [&](const Json& line) {
-    description = line.at("dataset");
+    id = line.value("dataset_id", id);
+    description = line.value("dataset", Json());
     return true;
   };
-  call_with_progress(client, "/v1/datasets/" + name + "/" + how, request, take_line, progress);
+  as_of_now([&](const std::string& as_of) {
+    const std::string path = "/v1/datasets/" + name + "/" + how + (id.empty() ? as_of : "?dataset_id=" + id);
+    call_with_progress(client, path, request, take_line, progress);
+  });
   return description;
 }
 

@@ -9,6 +9,7 @@
 #include "common/base/fault.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/dataset_json.h"
+#include "tools/client/change.h"
 
 namespace dlvr {
 namespace {
@@ -57,7 +58,8 @@ std::string GatewayCalls::call_patiently(const HttpCall& call) {
 
 void GatewayCalls::create_dataset(const Json& description) {
   const std::string body = dump(description);
-  const Json created = parse_json(call_patiently({"PUT", dataset_path(), body}), "the dataset's description");
+  const auto put = [&](const std::string& as_of) { return call_patiently({"PUT", dataset_path() + as_of, body}); };
+  const Json created = parse_json(as_of_now(put), "the dataset's description");
   id_ = dataset_id_from_json(JsonField(created)["id"]);
   dataset_ = dataset_from_json(dataset_.name, created);
 }

@@ -1,0 +1,11 @@
+# The advised repeat of an unsettled deletion destroyed the name's next dataset
+
+**Found by** a tester, a model, in 0.6.0.
+
+**How it showed.** With half of the holders off, `dlvr dataset delete` freed the name and said to repeat the call. A user loaded the name again, and the repeat deleted that, with exit 0. `dlvr token revoke` had the same shape.
+
+**Cause.** Each run of the command bound itself to whatever had the name then.
+
+**Fix.** An `unsettled` answer leaves a mark on the name. While it stands, a deletion by name only settles the earlier one, and the new dataset is deleted only with `--id`. A revocation's advice has `--as-of`. See [the design](../naming-changes.md).
+
+**Tests.** `test_the_repeat_of_an_unsettled_change_spares_what_has_the_name_now`.
