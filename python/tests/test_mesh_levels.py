@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import h5py
 import numpy as np
 import pytest
 import yt
+from mesh_files import flash_uniform
 from patch_files import forgotten_offsets, mesh_blocks, patches  # noqa: F401
 from test_mesh_leaves import DENSITY, Loaded
 from test_yt import in_pieces
@@ -72,6 +74,35 @@ def test_ghost_zones_are_cut_off(tmp_path, geometry, depth, growth):
         mesh_blocks(tmp_path / f"{ghosts}.athdf", faces, np.array([8, 4, depth]), slope, geometry, ghosts)
     bare, padded = (Loaded(str(tmp_path / f"{ghosts}.athdf"), periodic="", max_tier=0) for ghosts in (0, 3))
     np.testing.assert_array_equal(padded.voxels()[2], bare.voxels()[2])
+
+
+def test_a_plotfiles_ghost_zones_are_refused(tmp_path):
+    patches(run := tmp_path / "plt", [0] * 3, [1] * 3, [4] * 3, [], slope)
+    head = (cells := run / "Level_0" / "Cell_D_0").read_bytes().split(b"\n")[0]
+    cells.write_bytes(head.replace(b"(0,0,0) (3,3,3)", b"(-1,-1,-1) (4,4,4)") + b"\n" + np.arange(6.0**3).tobytes())
+    with pytest.raises(BadVolume, match="ghost zones"):
+        Loaded(str(run), periodic="")
+
+
+def test_flashs_blocks_are_placed_beyond_the_reach_of_float32(tmp_path):
+    flash_uniform(path := tmp_path / "a_hdf5_plt_cnt_0001", np.ones((8, 8, 8), "f4"), (1, 1, 1))
+    octants, levels, corners, parents = np.indices((2, 2, 2)).reshape(3, 8).T[:, ::-1], [1], [np.zeros(3)], [0]
+    for level in range(1, 25):
+        corners += list(corners[parents[-1]] + octants * 8 / 2**level)
+        levels += [level + 1] * 8
+        parents.append(len(levels) - 1 - 5 * level % 8)
+    links, sides = np.full((len(levels), 15), -1), 16 / 2.0 ** np.array(levels)
+    links[parents[:-1], 7:] = np.arange(2, len(levels) + 1).reshape(-1, 8)
+    with h5py.File(path, "a") as file:
+        scalars = file["integer scalars"][:]
+        scalars["value"][np.char.startswith(scalars["name"], b"globalnumblocks")] = len(levels)
+        own = {"integer scalars": scalars, "refine level": levels, "gid": links, "node type": 1 + (links[:, -1] > 0)}
+        own["bounding box"] = np.stack([corners, corners + sides[:, None]], axis=2).astype("f4")
+        own["dens"] = np.broadcast_to(np.float32(sides**-3)[:, None, None, None], (len(levels), 8, 8, 8))
+        for name, values in own.items():
+            del file[name]
+            file[name] = values
+    assert Loaded(str(path), periodic="").integral() == pytest.approx(7 * 24 + 1)
 
 
 def test_other_cells_beyond_the_domain_are_refused():

@@ -220,6 +220,12 @@ def test_smoothed_particles_keep_their_mass(run, level):
     assert mass_of(from_yt(run(), DENSITY, level)) == pytest.approx(1, rel=1e-3)
 
 
+def test_particles_without_a_density_are_not_smoothed():
+    places, densities = ball()
+    with np.errstate(divide="ignore"), pytest.raises(BadVolume, match=r"lack a density.*io_cic"):
+        saved(from_yt(gas(places, densities * (places[:, 0] > 0.3)), DENSITY, 3))
+
+
 def test_a_ball_of_particles_has_its_density_and_its_temperature():
     run = gas(*ball())
     density, temperature = (saved(from_yt(run, ("io", name), 5)) for name in ("density", "temperature"))

@@ -5,7 +5,7 @@ from __future__ import annotations
 import numpy as np
 
 from ..tree import row_keys
-from .pasting import Floats, Indices
+from .pasting import Floats, Indices, Mask
 
 _RIM = 0.3  # Of a cell. Grids that share no more only touch.
 
@@ -16,6 +16,14 @@ def blocks_met(lows: Indices, highs: Indices) -> tuple[Indices, Indices]:
     boxes, nth = _spread(sides.prod(axis=1))
     nx, ny, _ = sides[boxes].T
     return boxes, lows[boxes] + np.column_stack([nth % nx, nth // nx % ny, nth // (nx * ny)])
+
+
+def outside(shape: Indices, boxes: Indices) -> Mask:
+    """Which cells lie in none of these boxes, each of which has its first cell and its stop."""
+    mask = np.ones(shape, bool) if len(boxes) else np.broadcast_to(True, shape.tolist())
+    for low, high in boxes.tolist():
+        mask[low[0] : high[0], low[1] : high[1], low[2] : high[2]] = False
+    return mask
 
 
 def _spread(counts: Indices) -> tuple[Indices, Indices]:

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from .boxes import covering
+from .boxes import covering, outside
 from .pasting import Floats, Indices, Mask, overlaps
 from .proof import Totals
 
@@ -40,10 +40,7 @@ class OwnCells:
         self._volumes = np.prod(steps / (mesh.right - mesh.left), axis=1)
 
     def are_in(self, number: int) -> Mask:
-        mask = np.ones(self._mesh.counts[number], bool)
-        for low, high in self._covered[self._starts[number] : self._starts[number + 1]].tolist():
-            mask[low[0] : high[0], low[1] : high[1], low[2] : high[2]] = False
-        return mask
+        return outside(self._mesh.counts[number], self._covered[self._starts[number] : self._starts[number + 1]])
 
     def of_grids(self, numbers: Indices, fields: Sequence[Any], are_extensive: Sequence[bool]) -> list[Totals]:
         """For whole grids of equal boxes. Each field has all their cells, flattened."""

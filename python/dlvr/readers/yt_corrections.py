@@ -22,6 +22,7 @@ _NYX_UNITS = {
     "km/s": "x_velocity y_velocity z_velocity magvel particle_x_velocity particle_y_velocity particle_z_velocity",
     "K": "Temp",
 }
+_LEVELS_IN_FLOAT32 = 12  # A deeper block's rounded corners may miss its cells' faces.
 _PLUTO_GEOMETRIES = {1: "cartesian", 2: "cylindrical", 3: "polar", 4: "spherical"}
 _GADGET_UNITS = "UnitLength_in_cm", "UnitMass_in_g", "UnitVelocity_in_cm_per_s"
 
@@ -77,6 +78,8 @@ def of_flash(dataset: Any) -> dict[str, Any]:
     found: dict[str, Any] = {}
     if dataset.cosmological_simulation and not dataset.parameters["usecosmology"]:
         found |= {"cosmological_simulation": 0, "current_redshift": 0.0}
+    if "refine level" in dataset._handle and dataset._handle["refine level"][:].max() > _LEVELS_IN_FLOAT32:
+        found["_index_class"] = _blocks_by_descent()
     angles = {"polar": [1], "cylindrical": [2], "spherical": [1, 2]}.get(geometry_name(dataset), [])
     if (angles := [axis for axis in angles if axis < dataset.dimensionality]) and "bounding box" in dataset._handle:
         # The parameters may be in degrees. The blocks are always in radians.
@@ -86,6 +89,29 @@ def of_flash(dataset: Any) -> dict[str, Any]:
             ends[:, angles] = own
             found |= {"domain_left_edge": ends[0], "domain_right_edge": ends[1]}
     return found
+
+
+def _blocks_by_descent() -> type:
+    """FLASH's plot files round the blocks' corners to float32, but each block lists its children in order."""
+    from yt.frontends.flash.data_structures import FLASHHierarchy
+
+    class BlocksByDescent(FLASHHierarchy):  # type: ignore[misc]
+        def _parse_index(self) -> None:
+            super()._parse_index()
+            count, levels = self.ds.dimensionality, self.grid_levels[:, 0]
+            lows, highs = self.grid_left_edge.d[:, :count], self.grid_right_edge.d[:, :count]
+            children = self._handle["gid"][:][:, -(2**count) :] - 1
+            left, width = self.ds.domain_left_edge.d[:count], self.ds.domain_width.d[:count]
+            sides = width / np.rint(width / (highs - lows)[levels.argmin()]) / 2.0 ** (levels - levels.min())[:, None]
+            places, octants = np.rint((lows - left) / sides), np.indices([2] * count).reshape(count, -1).T[:, ::-1]
+            for level in np.unique(levels):
+                parents = np.flatnonzero((levels == level) & (children.min(axis=1) >= 0))
+                places[children[parents]] = 2 * places[parents, None] + octants
+            exact = left + sides * np.array([places, places + 1])
+            if np.all(abs(exact - [lows, highs]) <= 2.0**-22 * abs(exact).max(axis=(0, 1))):
+                lows[:], highs[:] = exact
+
+    return BlocksByDescent
 
 
 def of_athena_pp(dataset: Any) -> dict[str, Any]:

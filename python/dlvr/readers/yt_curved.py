@@ -13,7 +13,7 @@ from ..metadata.described import Described, LazyArray
 from .cell_sums import OwnCells
 from .curved_leaves import CurvedLeaves
 from .pasting import Floats
-from .shells import TURN, Box, Cubes, CurvedGrid, Resampled
+from .shells import TURN, Cubes, CurvedGrid, Resampled
 
 if TYPE_CHECKING:
     from .yt_field import Field
@@ -30,8 +30,6 @@ def require_intensive(field: Field, extensive: bool | None) -> None:
 
 def _axes_of(mesh: Mesh) -> list[int]:
     """yt's, in the order of a CurvedGrid."""
-    if mesh.geometry == "cylindrical" and mesh.dataset.dataset_type == "athena_pp":
-        return [0, 2, 1]  # Its files have r, phi, z, which yt 4.1 takes for r, z, phi.
     names = ("r", "theta", "phi") if mesh.geometry == "spherical" else ("r", "z", "theta")
     return [mesh.dataset.coordinates.axis_id[name] for name in names]
 
@@ -43,7 +41,7 @@ def _is_flat(mesh: Mesh) -> bool:
 
 def _grid(fields: Sequence[Field], number: int, cubes: Cubes, own: OwnCells) -> CurvedGrid:
     mesh = fields[0].mesh
-    grid, axes, is_cylindrical = mesh.grids[number], _axes_of(mesh), mesh.geometry == "cylindrical"
+    axes, is_cylindrical = _axes_of(mesh), mesh.geometry == "cylindrical"
     r, polar, phi = (mesh.edges_of(number, axis) for axis in axes)
     # A run without a coordinate is the same all along it, whatever width yt gives it.
     if _is_flat(mesh):
@@ -54,20 +52,9 @@ def _grid(fields: Sequence[Field], number: int, cubes: Cubes, own: OwnCells) -> 
         polar = np.array([0, math.pi])
     phi = phi if mesh.is_resolved[axes[2]] else np.array([0, TURN])
 
-    def read_one(field: Field, box: Box) -> Floats:
-        values = field.in_grid(number).transpose(axes)[box].copy()
-        # For neighbours beyond the ends of the first two coordinates, yt takes the other end's.
-        for n, axis in enumerate(axes[:2] if field.reach else ()):
-            cells, count = np.arange(box[n].start, box[n].stop), grid.ActiveDimensions[axis]
-            gaps = mesh.lows[number, axis] - mesh.left[axis], mesh.right[axis] - mesh.highs[number, axis]
-            for gap, is_unknown in zip(gaps, (cells < field.reach, cells >= count - field.reach), strict=True):
-                if mesh.is_resolved[axis] and gap < 1e-9 * (mesh.right - mesh.left)[axis]:
-                    values.swapaxes(0, n)[is_unknown] = np.nan
-        return values
-
     return CurvedGrid(
         (mesh.in_length_units(r, cubes.units), polar, phi),
-        lambda box: np.stack([read_one(field, box) for field in fields], axis=-1),
+        lambda box: np.stack([field.in_grid(number).transpose(axes)[box] for field in fields], axis=-1),
         lambda box: mesh.is_leaf(number).transpose(axes)[box],
         is_cylindrical,
         lambda box: own.are_in(number).transpose(axes)[box],

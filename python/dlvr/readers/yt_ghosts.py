@@ -1,11 +1,28 @@
-"""Hides the ghost zones in an output of Athena++ from yt, which would take them for cells of the mesh."""
+"""Ghost zones that yt would take for cells of the mesh. Athena++'s are hidden from it, and a plotfile's refused."""
 
 from __future__ import annotations
 
+import re
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+
+from ..errors import BadVolume
+
+
+def require_bare_boxes(grids: Iterable[Any]) -> None:
+    """For grids of a plotfile. The line before each one's values says which cells those are."""
+    for grid in grids:
+        with open(grid.filename, "rb") as file:
+            file.seek(grid._base_offset)
+            box = re.search(rb"\(\(([-\d,]+)\) \(([-\d,]+)\) \([-\d,]+\)\) \d+$", file.readline(999))
+        first, last = (np.array(end.split(b","), int) for end in (box.groups() if box else (b"0", b"0")))
+        if np.any(last - first >= grid.ActiveDimensions[: len(first)]):
+            raise BadVolume(
+                "its boxes have ghost zones, which yt takes for their cells. Write the output without them."
+            )
 
 
 def ghosts_in(file: Any) -> list[int]:

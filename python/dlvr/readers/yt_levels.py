@@ -9,8 +9,9 @@ from typing import Any
 import numpy as np
 
 from ..errors import BadVolume
-from .boxes import covering
+from .boxes import covering, outside
 from .pasting import Floats, Indices, Mask, cells_meeting
+from .yt_ghosts import require_bare_boxes
 from .yt_mesh import Domain, no_equal_cells
 
 _ROUNDING = 1e-6  # Of a cell. A corner this near to a face lies on it.
@@ -37,6 +38,8 @@ class Mesh(Domain):
         self.counts = self.firsts = self.stops = np.zeros((0, 3), np.int64)
         self.lows = self.highs = np.zeros((0, 3))  # The corners, as the file has them.
         self.misfits = np.zeros(len(self.grids))  # How far those lie from their level's cells, in cells.
+        # yt's datasets all share one such array, which has the first indices of the plotfile that was opened last.
+        dataset.domain_offset = np.zeros(3, np.int64)
         if self.grids:
             self._find_corners(is_misread)
             self._require_within_domain()
@@ -65,10 +68,8 @@ class Mesh(Domain):
 
     def is_leaf(self, number: int) -> Mask:
         """Which of a grid's cells no finer ones cover. yt's own mask knows only one ratio for all axes."""
-        mask, (starts, boxes) = np.ones(self.counts[number], bool), self._covered
-        for low, high in boxes[starts[number] : starts[number + 1]].tolist():
-            mask[low[0] : high[0], low[1] : high[1], low[2] : high[2]] = False
-        return mask
+        starts, boxes = self._covered
+        return outside(self.counts[number], boxes[starts[number] : starts[number + 1]])
 
     @property
     def is_partly_covered(self) -> Mask:
@@ -112,11 +113,9 @@ class Mesh(Domain):
         dataset, index, rows = self.dataset, self.dataset.index, [grid.id - grid._id_offset for grid in self.grids]
         self.counts = np.asarray(index.grid_dimensions, np.int64)[rows]
         self.lows, self.highs = (np.array(it.d[rows], float) for it in (index.grid_left_edge, index.grid_right_edge))
-        # yt's datasets all share one such array, which has the first indices of the plotfile that was opened last.
-        starts = (
-            index.grid_start_index[rows][self.levels == 0] if hasattr(index, "level_dds") else np.zeros((1, 3), int)
-        )
-        dataset.domain_offset = starts.min(axis=0)
+        if hasattr(index, "level_dds"):
+            dataset.domain_offset = index.grid_start_index[rows][self.levels == 0].min(axis=0)
+            require_bare_boxes(self.grids[row] for row in np.unique(self.levels, return_index=True)[1])
         if is_misread:
             with open(index.header_filename) as header:
                 header.seek(dataset._header_mesh_start)

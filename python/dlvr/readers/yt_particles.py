@@ -60,8 +60,11 @@ def _chunks(field: Field, kind: str) -> Iterator[tuple[Any, Floats]]:
 def _reaches_and_volumes(field: Field, chunk: Any) -> tuple[Floats, Floats]:
     """Of SPH particles, as shares of the domain."""
     kind, widths = _kind_of(field), field.mesh.right - field.mesh.left
-    volumes = chunk[kind, "particle_mass"].astype(float) / chunk[kind, "density"].astype(float)
+    with np.errstate(divide="ignore", invalid="ignore"):
+        volumes = chunk[kind, "particle_mass"].astype(float) / chunk[kind, "density"].astype(float)
     reaches = chunk[kind, "smoothing_length"].to_value("code_length")[:, None] / widths
+    if not (np.isfinite(volumes).all() and np.isfinite(reaches).all()):
+        raise BadVolume(f'some particles lack a density or a smoothing length. Load ("deposit", "{kind}_cic") instead.')
     return reaches, volumes.to_value("code_length**3") / widths.prod()
 
 
