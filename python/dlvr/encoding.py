@@ -115,6 +115,8 @@ class Encoding:
                 # A limit in floating point on packed integers is in the unpacked units, as NetCDF's guide has it.
                 if limit.dtype.kind == "f" and dtype.kind in "iu" and (scale, offset) != (1, 0):
                     limits[side if scale > 0 else 1 - side] = float(np.rint((np.float64(limit) - offset) / scale))
+                elif limit.dtype == np.float32:  # As for marks: 0.1f is not the 0.1 in a float64 array.
+                    limits[side] = (min, max)[side](stored(limit), stored(float(str(limit))))
                 else:
                     limits[side] = stored(limit)
         presumed = [fill for fill in more_fills if doubt and fill in netcdf_default_fill(attributes, dtype)]

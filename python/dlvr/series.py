@@ -264,6 +264,9 @@ def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
     if not volumes:
         raise BadVolume("there is no array to upload")
 
+    if list(stated.get("shape", own := volumes[0].shape[::-1])) != list(own):
+        raise BadVolume(f"the array's shape is {list(own)} along x, y and z, and not {stated['shape']}")
+
     def facts(volume: Volume) -> Json:
         place = {"origin": volume.origin, "spacing": volume.spacing}
         known = {key: [float(x) for x in value] for key, value in place.items() if value is not None}

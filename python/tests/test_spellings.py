@@ -9,6 +9,7 @@ from pathlib import Path
 
 import astropy.units
 import dask.array
+import h5py
 import numpy as np
 import pytest
 import zarr
@@ -65,6 +66,23 @@ def test_nrrds_names_ignore_case_and_spaces(lines, spacing):
     script = "import dlvr; print([float(step) for step in dlvr.open_volume('a.nrrd').spacing])"
     said = subprocess.check_output([CONDA, "-c", script], env={"PYTHONPATH": str(Path(__file__).parents[1])})
     assert json.loads(said) == spacing
+
+
+@pytest.mark.skipif(not CONDA.exists(), reason="pynrrd is not installed")
+def test_nrrds_list_is_the_axis_of_timesteps():
+    head = "NRRD0005\ntype: float\ndimension: 4\nsizes: 2 4 5 6\nendian: little\nencoding: raw\n"
+    head += "kinds: list domain domain domain\nspacings: nan 1 2 3\n\n"
+    Path("a.nrrd").write_bytes(head.encode() + np.arange(240, dtype="<f4").tobytes())
+    script = "from dlvr.readers.assembled import open_files as of\n"
+    script += "print([list(it.shape) for it in of(['a.nrrd'], None, first_axis_is_time=True)])"
+    said = subprocess.check_output([CONDA, "-c", script], env={"PYTHONPATH": str(Path(__file__).parents[1])})
+    assert json.loads(said) == [[6, 5, 4]] * 2
+
+
+def test_a_value_on_a_float32_limit_is_valid():
+    with h5py.File("a.h5", "w") as file:
+        file.create_dataset("rho", data=[[[0.1, 0.7, 0.8]]]).attrs["valid_range"] = np.float32([0.1, 0.7])
+    np.testing.assert_array_equal(open_volume("a.h5").read((slice(3),) * 3).ravel(), np.float32([0.1, 0.7, np.nan]))
 
 
 @pytest.mark.parametrize("form", ["ascii", "binary", "appended"])

@@ -92,3 +92,7 @@ def test_a_zarr_folder_is_loaded_in_parts(cluster, routes):
 def test_none_erases_no_fact(routes):
     array = field().assign_attrs(units="K").assign_coords(x=[10.5, 11.5, 12.5], y=np.arange(4.0), z=np.arange(5.0))
     routes.upload(array, origin=None, units=None).check(RAMP, origin=[10, -0.5, -0.5], units="K")
+
+
+def test_a_stated_shape_reshapes_nothing(routes):
+    routes.upload(RAMP, shape=[5, 4, 3]).check_refused("[3, 4, 5]")

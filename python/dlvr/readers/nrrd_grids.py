@@ -37,7 +37,8 @@ def _axis(header: dict[str, Any], number: int, *, has_no_steps: bool = False) ->
         return dict(zip(spatial, header.get(name, []), strict=False)).get(number, absent)
 
     name = entry("labels", absent="")
-    role = "t" if entry("kinds") == "time" else role_of(name)
+    is_series = entry("kinds") == "list" and len(header["sizes"]) == 4 and header["kinds"].count("list") == 1
+    role = "t" if entry("kinds") == "time" else role_of(name) or "t" * is_series
     low, high, step = entry("axis mins"), entry("axis maxs"), entry("spacings")
     at_nodes = entry("centerings") == "node"
     if not np.isfinite(step):
