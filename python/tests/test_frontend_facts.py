@@ -5,6 +5,7 @@ from __future__ import annotations
 import gc
 import tracemalloc
 import warnings
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -141,6 +142,27 @@ def test_gadgets_units_are_read_if_it_has_saved_them(tmp_path, opened):
     assert (units(volume), [integral(volume), volume.time]) == (CODE_UNITS, pytest.approx([64, 3]))
 
 
+def test_a_box_that_the_user_chose_outlasts_a_correction(tmp_path):
+    stated = {"UnitLength_In_CGS": 100.0, "UnitMass_In_CGS": 5.0, "UnitVelocity_In_CGS": 10.0}
+    run = yt.load(gadget(tmp_path / "a.hdf5", **stated), bounding_box=[[-4, 4]] * 3)
+    volume = from_yt(run, ("deposit", "PartType1_density"), 2)
+    assert (volume.origin, integral(volume)) == ([-400] * 3, pytest.approx(320))
+
+
+def test_quokkas_units_are_read(tmp_path, opened):
+    metadata = "units:\n  unit_length: 1.0e+2\n  unit_mass: 5\n  unit_time: .nan\n"
+    volume = from_yt(opened(plot(tmp_path, files={"metadata.yaml": metadata})), DENSITY)
+    assert (units(volume), integral(volume)) == (("cm", "code_time", "g/cm**3"), pytest.approx(80))
+
+
+def test_a_header_that_lists_more_levels_than_it_states(tmp_path, opened):
+    header = Path(plot(tmp_path, blocks=Blocks((16, 16, 16), [2, 2], around(np.zeros(3)))), "Header")
+    lines = header.read_text().splitlines()
+    lines[5] = "1"
+    header.write_text("\n".join(lines[:13] + lines[14:]) + "\n")
+    assert from_yt(opened(header.parent), DENSITY).shape == (32, 32, 32)
+
+
 def test_nyx_has_its_times_and_comoving_densities(tmp_path, opened):
     run = opened(plot(tmp_path, files={"job_info": NYX, "comoving_a": "0.5"}, time=0.006))
     volume = from_yt(run, "density")
@@ -174,6 +196,11 @@ def test_a_plotfile_is_periodic_where_its_job_info_says(tmp_path, text, axes):
     with warnings.catch_warnings():
         warnings.simplefilter("error", UserWarning)
         assert dataset_of(from_yt(path, ("boxlib", "density"))).get("periodic", "") == axes
+
+
+def test_a_job_info_may_bear_its_codes_name(tmp_path):
+    path = plot(tmp_path, files={"PeleLMeX_job_info": "geometry.is_periodic = 1 1 0\n"})
+    assert dataset_of(from_yt(path, DENSITY))["periodic"] == "xy"
 
 
 def test_chombo_is_periodic_only_where_it_says(tmp_path):

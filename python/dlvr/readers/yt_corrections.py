@@ -25,6 +25,7 @@ _NYX_UNITS = {
 _LEVELS_IN_FLOAT32 = 12  # A deeper block's rounded corners may miss its cells' faces.
 _PLUTO_GEOMETRIES = {1: "cartesian", 2: "cylindrical", 3: "polar", 4: "spherical"}
 _GADGET_UNITS = "UnitLength_in_cm", "UnitMass_in_g", "UnitVelocity_in_cm_per_s"
+_GIZMO_UNITS = "UnitLength_In_CGS", "UnitMass_In_CGS", "UnitVelocity_In_CGS"
 
 
 def geometry_name(dataset: Any) -> str:
@@ -37,9 +38,32 @@ def geometry_like(dataset: Any, name: str) -> Any:
 
 
 def of_plotfile(dataset: Any) -> dict[str, Any]:
-    """yt takes any AMReX code's velocities to be in cm/s, and its other fields in the code's units."""
-    names = [name for name in dataset._field_list if re.fullmatch("[xyz](_velocity|vel)", name)]
-    return {"field_units": dict.fromkeys(names, "code_length/code_time")} if names else {}
+    """A header may be cut down to fewer levels than it lists. yt counts the grids of all, and corrupts its heap."""
+    text = Path(dataset.output_dir, "Header").read_bytes()[dataset._header_mesh_start :]
+    counts = re.findall(rb"(?m)^ *\d+ +(\d+) +\S+ *$", text.split(b"\n", dataset._max_level + 3)[-1])
+    if len(counts) <= dataset._max_level + 1:
+        return {}
+
+    class StatedLevels(dataset._index_class):  # type: ignore[misc]
+        def _count_grids(self) -> None:
+            self.num_grids = sum(map(int, counts[: self.dataset._max_level + 1]))
+
+    return {"_index_class": StatedLevels}
+
+
+def quokka_scales(dataset: Any) -> dict[str, float]:
+    """In cgs. A run that has none says .nan."""
+    path = Path(dataset.output_dir, "metadata.yaml")
+    text = path.read_text(errors="replace") if path.is_file() else ""
+    return {name: float(size) for name, size in re.findall(r"\bunit_(length|mass|time): *(\d[\d.e+-]*)", text)}
+
+
+def of_other_plotfile(dataset: Any) -> dict[str, Any]:
+    """yt takes any AMReX code's velocities to be in cm/s, and its other fields in the code's units, of 1 in cgs."""
+    found, cgs = of_plotfile(dataset), {"length": "cm", "mass": "g", "time": "s"}
+    if names := [name for name in dataset._field_list if re.fullmatch("[xyz](_velocity|vel)", name)]:
+        found["field_units"] = dict.fromkeys(names, "code_length/code_time")
+    return found | {f"{name}_unit": dataset.quan(size, cgs[name]) for name, size in quokka_scales(dataset).items()}
 
 
 def is_expanding(dataset: Any) -> bool:
@@ -49,13 +73,10 @@ def is_expanding(dataset: Any) -> bool:
 def of_nyx(dataset: Any) -> dict[str, Any]:
     """yt has the inverse of the unit of time, and no units for the fields."""
     if not is_expanding(dataset):
-        return {"cosmological_simulation": 0, "current_redshift": 0.0}
+        return of_plotfile(dataset) | {"cosmological_simulation": 0, "current_redshift": 0.0}
     units = {name: units for units, names in _NYX_UNITS.items() for name in names.split()}
-    return {
-        "time_unit": dataset.quan(_NYX_SECONDS, "s"),
-        "velocity_unit": dataset.quan(1, "km/s"),
-        "field_units": units,
-    }
+    scales = {"time_unit": dataset.quan(_NYX_SECONDS, "s"), "velocity_unit": dataset.quan(1, "km/s")}
+    return of_plotfile(dataset) | scales | {"field_units": units}
 
 
 def of_cholla(dataset: Any) -> dict[str, Any]:
@@ -64,12 +85,17 @@ def of_cholla(dataset: Any) -> dict[str, Any]:
     return {} if np.array_equal(right, np.asarray(dataset.domain_right_edge)) else {"domain_right_edge": right}
 
 
+def has_default_units(gadget: Any) -> bool:
+    return gadget._unit_base in (None, {"length": (1.0, "kpc")}, {"length": (1.0, "kpccm/h")})
+
+
 def of_gadget(dataset: Any) -> dict[str, Any]:
-    """Gadget 4 and its like save their units, which yt reads only for Arepo."""
-    is_default = dataset._unit_base in (None, {"length": (1.0, "kpc")}, {"length": (1.0, "kpccm/h")})
-    if not (is_default and dataset.parameters.keys() >= set(_GADGET_UNITS)):
+    """Gadget 4 and GIZMO save their units, which yt reads only for Arepo. GIZMO's may or may not include h."""
+    header = dataset.parameters
+    keys = _GIZMO_UNITS if _GIZMO_UNITS[0] in header and header.get("HubbleParam") == 1 else _GADGET_UNITS
+    if not (has_default_units(dataset) and header.keys() >= set(keys)):
         return {}
-    base: dict[str, Any] = {key: float(dataset.parameters[key]) for key in _GADGET_UNITS}
+    base: dict[str, Any] = {ours: float(header[key]) for ours, key in zip(_GADGET_UNITS, keys, strict=True)}
     return {"_unit_base": base | {"specific_energy": (base[_GADGET_UNITS[-1]] ** 2, "(cm/s)**2")}}
 
 

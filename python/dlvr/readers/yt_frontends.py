@@ -73,8 +73,8 @@ class Frontend:
 
 def _plotfile_axes(dataset: Any) -> str | None:
     """yt has these right only for Castro, and takes MAESTRO's open axes for the periodic ones."""
-    text = Path(dataset.cparam_filename).read_text(errors="replace") if dataset.cparam_filename else ""
-    text = re.sub("#.*", "", text)
+    paths = sorted(Path(dataset.output_dir).glob("*job_info")) or filter(None, [dataset.cparam_filename])
+    text = re.sub("#.*", "", "".join(Path(path).read_text(errors="replace") for path in paths))
     for key, mark in (r"geometry\.is_periodic", "1"), (r"boundary\.field_lo", "periodic"):
         if found := re.findall(rf"{key}(?:\(nvals.*::|\s*=)(.*)", text):
             return axes_named(word in (mark, "true") for word in re.findall(r"\w+", found[-1].lower()))
@@ -118,11 +118,14 @@ def _flash_gamma(dataset: Any) -> float | None:
 
 
 def _gadget_scales(dataset: Any) -> Collection[str]:
-    base = dataset._unit_base
-    if base in ({"length": (1.0, "kpc")}, {"length": (1.0, "kpccm/h")}):  # yt's defaults.
-        return ()
+    base = () if corrections.has_default_units(dataset) else dataset._unit_base
     named = {key.removeprefix("Unit").partition("_")[0].lower() for key in base}
     return [*named.intersection(SCALES), *["time"] * ("velocity" in named)]
+
+
+def _gadget_axes(dataset: Any) -> str | None:
+    wraps = dataset.parameters.get("PeriodicBoundariesOn") if dataset.parameters["BoxSize"] else False
+    return None if wraps is None else "xyz" * bool(wraps)
 
 
 def _tipsy_scales(dataset: Any) -> Collection[str]:
@@ -136,19 +139,20 @@ def _parthenon_mu(dataset: Any) -> float | None:
 
 _STATED = Frontend(_all_scales, _axes_by_yt)
 _PLOTFILE = Frontend(
+    scales=corrections.quokka_scales,
     periodic=_plotfile_axes,
     gamma=_parameter("materials.gamma"),
     mu=_parameter("mu"),
-    corrections=corrections.of_plotfile,
+    corrections=corrections.of_other_plotfile,
 )
-_PHYSICAL_PLOTFILE = Frontend(_all_scales, _plotfile_axes)
+_PHYSICAL_PLOTFILE = Frontend(_all_scales, _plotfile_axes, corrections=corrections.of_plotfile)
 _CHOMBO = Frontend(
     periodic=_chombo_axes,
     gamma=_gamma_by_yt,
     has_geometry=lambda it: "geometry" in it._handle["level_0"].attrs or not corrections.pluto_inputs(it),
     corrections=corrections.of_pluto,
 )
-_GADGET = Frontend(_gadget_scales, corrections=corrections.of_gadget, built_in={"gamma": _MONATOMIC})
+_GADGET = Frontend(_gadget_scales, _gadget_axes, corrections=corrections.of_gadget, built_in={"gamma": _MONATOMIC})
 
 _TABLE = {
     "AMRVAC": Frontend(

@@ -25,6 +25,7 @@ _KEPT_OPTIONS = {
     "particle_filename": "particle_filename",
     "geometry_override": "_geometry_override",
     "parfiles": "_parfiles",
+    "kernel_name": "kernel_name",
 }
 
 
@@ -145,6 +146,8 @@ def _opened_again(own: Any, facts: Facts) -> Any:
         raise BadVolume("a dataset that was made in memory takes its units and geometry from the call that made it")
     takes = inspect.signature(type(own).__init__).parameters
     options = {name: value for name, kept in _KEPT_OPTIONS.items() if name in takes and (value := vars(own).get(kept))}
+    if getattr(own, "_domain_override", False):
+        options["bounding_box"] = list(zip(own.domain_left_edge.d, own.domain_right_edge.d, strict=True))
     again = _opened(type(own), own.parameter_filename, options, facts)
     vars(again).update({name: vars(own)[name] for name in ("gamma", "mu", "_force_periodicity") if name in vars(own)})
     again.facts_given |= getattr(own, "facts_given", set())
