@@ -11,6 +11,7 @@ import h5py
 import numpy as np
 import pytest
 import yt
+from astropy.io import fits
 from code_outputs import amrvac, chombo, gadget
 from mesh_files import athena, flash_uniform, ramses
 from plotfiles import Blocks, around, athdf, plotfile
@@ -134,6 +135,24 @@ def test_the_velocity_of_a_plotfile_is_in_the_codes_units_too(tmp_path):
     assert in_pieces(from_yt(path, "velocity_x", code_units="m,kg,s")).max() == 300
 
 
+def test_a_field_that_yt_does_not_know_has_the_units_that_the_user_names(tmp_path):
+    path = plot(tmp_path, {"temp": constant(300.5)})
+    assert from_yt(path, ("boxlib", "temp")).units == ""
+    for named in "K", "km/s":
+        volume = from_yt(path, ("boxlib", "temp"), units=named)
+        assert (volume.units, in_pieces(volume).max()) == (named, 300.5)
+    with pytest.raises(BadVolume, match="--extensive"):
+        from_yt(path, ("boxlib", "temp"), units="erg")
+
+
+def test_values_keep_the_units_that_their_file_states_though_its_lengths_have_none(tmp_path):
+    fits.writeto(path := tmp_path / "a.fits", CUBE, fits.Header({"BUNIT": "g/cm**3", "BTYPE": "rho"}))
+    assert (from_yt(path, ("fits", "rho")).units, from_yt(path, ("fits", "rho")).length_units) == (
+        "g/cm**3",
+        "code_length",
+    )
+
+
 def test_gadgets_units_are_read_if_it_has_saved_them(tmp_path, opened):
     stated = {"UnitLength_in_cm": 100.0, "UnitMass_in_g": 5.0, "UnitVelocity_in_cm_per_s": 10.0}
     volume = from_yt(opened(gadget(tmp_path / "a.hdf5", **stated)), ("deposit", "PartType1_density"), 2)
@@ -201,6 +220,12 @@ def test_a_plotfile_is_periodic_where_its_job_info_says(tmp_path, text, axes):
 def test_a_job_info_may_bear_its_codes_name(tmp_path):
     path = plot(tmp_path, files={"PeleLMeX_job_info": "geometry.is_periodic = 1 1 0\n"})
     assert dataset_of(from_yt(path, DENSITY))["periodic"] == "xy"
+
+
+@pytest.mark.xfail(strict=True, reason="a dataset cannot record unknown faces, so a sphere across one is not refused")
+def test_unknown_boundaries_are_not_recorded_as_open_ones(tmp_path):
+    path = athena_file(tmp_path, rho=2)
+    assert dataset_of(from_yt(path, DENSITY)) != dataset_of(from_yt(path, DENSITY, periodic=""))
 
 
 def test_chombo_is_periodic_only_where_it_says(tmp_path):

@@ -82,24 +82,34 @@ class Field:
         if mesh.misplaces_cells and (self.reach or any(fluid == "index" for fluid, _ in self._inputs)):
             cure = _BY_HAND if dataset.dataset_type == "chombo_hdf5" else "Use yt 4.4, or a newer."
             raise BadVolume(f"{self.name} depends on where the cells lie, which yt gets wrong. {cure}")
-        self._own_units = dataset.quan(1, info.output_units).units
-        self.units = (
-            dataset.quan(1, self._own_units).to(units).units if units else mesh.units.of_values(self._own_units)
-        )
-        if units:
-            mesh.units.require_reachable(units)
+        stored = dataset.field_info.field_aliases.get(self.name, self.name)
+        self.is_stored = stored in dataset.field_list
+        self._choose_units(stored, units)
         with np.errstate(over="ignore"):  # The file may have rounded them.
             self._fill_values = [*fill_values, *np.array(fill_values, np.float32).tolist()]
         if self._fill_values and (self.reach or not self.is_on_mesh):
             raise BadVolume(f"{self.name} mixes several cells or particles, so it takes no --fill. {_BY_HAND}")
         self._key = object()
-        self.is_stored = dataset.field_info.field_aliases.get(self.name, self.name) in dataset.field_list
 
         self.parameters |= wrap_offsets(mesh, self.name, self._inputs, whole.center)
         is_padded_by_yt = not mesh.grids or (dataset.dimensionality < 3 and all(dataset.periodicity))
         self._is_padded_here = bool(self.reach) and not is_padded_by_yt
         if self.reach and self.is_on_mesh:
             self._require_neighbours()
+
+    def _choose_units(self, stored: Any, named: str | None) -> None:
+        """yt calls a stored field dimensionless if it does not know it. That one is in any units that are named."""
+        dataset, system = self.mesh.dataset, self.mesh.units
+        stored_units = str(self._inputs[stored].units) if self.is_stored and self.is_on_mesh else None
+        is_known = stored[1] in dict(dataset.field_info.known_other_fields) or stored[0] == "stream"
+        self._is_bare = stored_units == "" and not is_known
+        own = dataset.quan(1, named if self._is_bare and named else self._inputs[self.name].output_units)
+        is_physical = stored_units is not None and "code_" not in stored_units
+        self._own_units = own.units
+        self.units = own.to(named).units if named else system.of_values(own.units, is_physical)
+        self.units_name = "" if self._is_bare and not named else str(self.units)
+        if named and not is_physical:
+            system.require_reachable(named)
 
     @property
     def is_extensive(self) -> bool | None:
@@ -110,7 +120,7 @@ class Field:
         return None if any(map(self._may_be_amount, self._stored_inputs)) else False
 
     def _may_be_amount(self, stored: Any) -> bool:
-        units = self.mesh.dataset.quan(1, self._inputs[stored].units).units
+        units = self.units if self._is_bare else self.mesh.dataset.quan(1, self._inputs[stored].units).units
         if not (units.is_dimensionless and self.is_on_mesh):
             return units.dimensions in _AMOUNTS
         if _NAME_OF_AMOUNT.fullmatch(stored[1]):
@@ -134,9 +144,9 @@ class Field:
         """For cells that are not the voxels' size. `extensive` is what the user has said."""
         if (is_extensive := self.is_extensive if extensive is None else extensive) is None:
             raise BadVolume(
-                f"{self.name}, in {self.units}, may grow with a cell's volume as mass does, and not all cells are the "
-                "voxels' size. Give extensive=True (--extensive) to keep its sum over the cells, or extensive=False "
-                "(--no-extensive) to keep their values."
+                f"{self.name}, in {self.units_name or 'unknown units'}, may grow with a cell's volume as mass does, "
+                "and not all cells are the voxels' size. Give extensive=True (--extensive) to keep its sum over the "
+                "cells, or extensive=False (--no-extensive) to keep their values."
             )
         return is_extensive
 
@@ -204,7 +214,7 @@ class Field:
 
     def _of(self, cells: Any) -> Floats:
         try:
-            values = np.asarray(cells[self.name].astype(np.float64).to_value(self.units))
+            values = np.asarray(cells[self.name].astype(np.float64).to_value("" if self._is_bare else self.units))
         except NeedsParameter as error:
             raise BadVolume(f"it needs {error.missing_parameters} among from_yt's field_parameters") from error
         for stored in self._stored_inputs if self._fill_values else ():

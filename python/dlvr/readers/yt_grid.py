@@ -169,7 +169,7 @@ def field_of(
 def label(found: Described, field: Field) -> None:
     """Gives it the field's name, units and time."""
     mesh = field.mesh
-    found.units, found.time, found.time_units = str(field.units), mesh.time, mesh.units.time
+    found.units, found.time, found.time_units = field.units_name, mesh.time, mesh.units.time
     fluid, found.field = field.name[0], field.name[1].strip()
     found.group = "gas" if mesh.dataset.field_info.field_aliases.get(("gas", found.field)) == field.name else fluid
 

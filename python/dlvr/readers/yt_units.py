@@ -74,10 +74,10 @@ class Units:
         self.time = str(self._in_system(self._unit("s"), self.unknown if is_dated_in_code else []))
         self.now = float(dataset.current_time.to(self.time).d.item())
 
-    def of_values(self, own: Any) -> Any:
+    def of_values(self, own: Any, is_physical: bool = False) -> Any:
         """A field keeps its own units, unless they are the code's or imply another unit of length."""
         if self._rests_on_unknown(own):
-            return self._in_system(own)
+            return own if is_physical else self._in_system(own)
         converted = self._dataset.quan(1, own).in_base(self._system)
         has_other_length = "length" in _powers(own) and not np.isclose(converted.d, 1, rtol=1e-12, atol=0)
         return converted.units if (has_other_length and not self._own_length) or "code_" in str(own) else own
