@@ -1,4 +1,4 @@
-"""Writes small outputs of Chombo, MPI-AMRVAC and Gadget, at the time 3. Each function gives the file's path."""
+"""Writes small outputs of several codes, at the time 3. Each function gives the file's path."""
 
 from __future__ import annotations
 
@@ -62,4 +62,49 @@ def gadget(path, **parameters):
         file.create_group("Parameters").attrs.update(parameters)
         file["PartType1/Coordinates"] = np.indices((4, 4, 4)).reshape(3, -1).T + 0.5
         file["PartType1/Masses"], file["PartType1/ParticleIDs"] = np.ones(64), np.arange(64)
+    return str(path)
+
+
+def enzo(path, **parameters):
+    """One grid of side 2 with a density and an energy of 2, which is periodic along x."""
+    lines = {"VersionNumber": 2.6, "InitialTime": 3.0, "RefineBy": 2, "TopGridRank": 3, "TopGridDimensions": "8 8 8"}
+    lines |= {"DomainLeftEdge": "0 0 0", "DomainRightEdge": "2 2 2", "LeftFaceBoundaryCondition": "3 1 1"}
+    lines |= {"Gamma": 1.4, "ComovingCoordinates": 0, "HydroMethod": 0, "DualEnergyFormalism": 1, "MultiSpecies": 0}
+    lines |= {"NumberOfParticles": 0, "CurrentTimeIdentifier": 1} | parameters
+    grid = {"Grid": 1, "GridStartIndex": "3 3 3", "GridEndIndex": "10 10 10", "GridLeftEdge": "0 0 0"}
+    grid |= {"GridRightEdge": "2 2 2", "NumberOfBaryonFields": 2, "BaryonFileName": f"{path}.cpu0000"}
+    for name, rows in (path, lines), (path.with_suffix(".hierarchy"), grid | {"NumberOfParticles": 0}):
+        name.write_text("".join(f"\n{key} = {value}" for key, value in rows.items()) + "\n")
+    with h5py.File(f"{path}.cpu0000", "w") as file:
+        file["Grid00000001/Density"] = file["Grid00000001/GasEnergy"] = np.full((8, 8, 8), 2.0)
+    return str(path)
+
+
+def gamer(path, **parameters):
+    """Sixteen patches with a density of 1 in a box of 4 by 2 by 2, which is periodic along x."""
+    facts = {"Model": 1, "BoxSize": [4.0, 2, 2], "NX0": [16, 8, 8], "FormatVersion": 2400, "Comoving": 0, "Time": [3.0]}
+    facts |= {"Opt__BC_Flu": [1, 1, 2, 2, 2, 2], "Gamma": 1.4, "NPatch": [16], "PatchSize": 4, "NLevel": 1}
+    facts |= {"CellScale": [1], "Opt__Unit": 0} | parameters
+    columns = [(key, np.asarray(value).dtype, np.shape(value)) for key, value in facts.items()]
+    with h5py.File(path, "w") as file:
+        file["Info/KeyInfo"] = np.array(tuple(facts.values()), columns)
+        file["Tree/Corner"], file["Tree/Son"] = 4 * np.array(list(np.ndindex(4, 2, 2))), np.full(16, -1)
+        file["Tree/Corner"].attrs["Cvt2Phy"] = 0.25
+        file["GridData/Dens"] = np.ones((16, 4, 4, 4))
+    return str(path)
+
+
+def parthenon(path, **parameters):
+    """One block with a density of 2 in a cube of side 2, which is periodic along x."""
+    pytest.importorskip("yt.frontends.parthenon")
+    with h5py.File(path, "w") as file:
+        file.create_group("Params").attrs.update(parameters)
+        info = file.create_group("Info").attrs
+        info.update(RootGridDomain=[0.0, 2, 1] * 3, RootGridSize=[8] * 3, MeshBlockSize=[8] * 3, NumMeshBlocks=1)
+        info.update(Coordinates="UniformCartesian", OutputFormatVersion=3, Time=3.0, MaxLevel=0, NumComponents=[1])
+        info.update(OutputDatasetNames=["prim"], ComponentNames=["prim_density"])
+        info["BoundaryConditions"] = ["periodic"] * 2 + ["outflow"] * 4
+        file["prim"], file["Levels"] = np.full((1, 1, 8, 8, 8), 2.0), [0]
+        for axis in "xyz":
+            file[f"Locations/{axis}"] = [np.linspace(0, 2, 9)]
     return str(path)

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import yt
 from astropy.io import fits
-from code_outputs import amrvac, chombo, gadget
+from code_outputs import amrvac, chombo, enzo, gadget, gamer, parthenon
 from mesh_files import athena, flash_uniform, ramses
 from plotfiles import Blocks, around, athdf, plotfile
 from test_mesh_leaves import Loaded
@@ -113,6 +113,28 @@ def test_code_units_stay_until_the_user_gives_their_size(tmp_path, code, opened)
     scaled = from_yt(run, DENSITY, code_units="2*km,5*kg,ms")
     assert (units(scaled), [integral(scaled), scaled.time]) == (("cm", "s", "g/cm**3"), pytest.approx([8e4, 3e-3]))
     assert units(from_yt(run, DENSITY)) == CODE_UNITS
+
+
+@pytest.mark.parametrize(
+    ("write", "name", "scales"),
+    [
+        (enzo, "data0001", {"LengthUnits": 10, "DensityUnits": 0.005, "TimeUnits": 2}),
+        (gamer, "Data_000001", {"Opt__Unit": 1, "Unit_L": 10.0, "Unit_M": 5.0, "Unit_T": 2.0}),
+        (parthenon, "a.phdf", {"Hydro/code_length_cgs": 10, "Hydro/code_mass_cgs": 5, "Hydro/code_time_cgs": 2}),
+    ],
+)
+def test_a_code_that_may_save_its_scales(tmp_path, write, name, scales):
+    bare = from_yt(write(tmp_path / f"bare{name}"), DENSITY)
+    assert (units(bare), [integral(bare), bare.time]) == (CODE_UNITS, pytest.approx([16, 3]))
+    scaled = from_yt(write(tmp_path / name, **scales), DENSITY)
+    assert (units(scaled), [integral(scaled), scaled.time]) == (("cm", "s", "g/cm**3"), pytest.approx([80, 6]))
+    assert dataset_of(scaled)["periodic"] == "x"
+
+
+def test_enzos_gamma_and_mu_are_those_of_its_file(tmp_path, opened):
+    run = opened(enzo(tmp_path / "data0001", LengthUnits=1, DensityUnits=1e-24, TimeUnits=1, Mu=2.0))
+    assert in_pieces(from_yt(run, ("gas", "pressure"))).max() == pytest.approx(1.6e-24, abs=0, rel=1e-6)
+    assert in_pieces(from_yt(run, ("gas", "number_density"))).max() == pytest.approx(0.5975, rel=1e-3)
 
 
 def test_one_scale_says_nothing_of_the_others(tmp_path):
