@@ -22,6 +22,16 @@ def test_it_loads_no_library():
     assert "NEEDED" not in headers
 
 
+def test_it_leaves_out_the_plug_ins_of_the_machines_openssl(tmp_path, monkeypatch):
+    settings = tmp_path / "openssl.cnf"
+    engine = "[engines]\nafalg = afalg\n[afalg]\ndefault_algorithms = ALL\n"
+    settings.write_text("openssl_conf = start\n[start]\nengines = engines\n" + engine)
+    monkeypatch.setenv("OPENSSL_CONF", str(settings))
+    hosts = "--catalog", "127.0.0.1", "--gateways", "127.0.0.1"
+    subprocess.run([PORTABLE, "keys", "init", "--site", tmp_path / "site", *hosts], check=True)
+    assert "CERTIFICATE" in (tmp_path / "site/cluster-ca.pem").read_text()
+
+
 def test_it_takes_over_a_cluster_of_the_ordinary_program_and_gives_the_same_bits(start_cluster, monkeypatch):
     cluster = start_cluster(holders=3)
 
