@@ -232,6 +232,17 @@ TEST_F(SetAsideTest, AnUnsavedCopyIsNeverDropped) {
   EXPECT_THAT(marks.apply(take_back, start + 10000h).unsaved(), IsEmpty());
 }
 
+TEST_F(SetAsideTest, AMarkThatCannotBeWrittenFailsOnlyThoseWhoChangeMarks) {
+  SetAsideMarks marks = restarted();
+  const auto apply_read_only = [&](const wire::SetAside& request) {
+    dynamic_cast<FaultyDisk&>(store.disk()).fail_after(0, EROFS);
+    return marks.apply(request, start);
+  };
+  EXPECT_THROW(apply_read_only(superseded), Fault);
+  EXPECT_EQ(apply_read_only({}).superseded_size(), 1);
+  EXPECT_THROW(apply_read_only(superseded), Fault);
+}
+
 TEST_F(SetAsideTest, ASupersededCopyStaysUnlessItsUploadWasRefused) {
   restarted().apply(superseded, start);
   EXPECT_EQ(restarted().apply(superseded, start + 10000h).superseded_size(), 1);

@@ -1,5 +1,6 @@
 #include "holder/store/set_aside.h"
 
+#include "common/base/fault.h"
 #include "common/protocol/convert.h"
 #include "holder/store/note_file.h"
 
@@ -31,7 +32,13 @@ wire::CopiesSetAside SetAsideMarks::apply(const wire::SetAside& request, Date no
     std::erase_if(marks_, [&](const auto& entry) { return !store_.has(entry.first); });
   }
   if (const wire::SupersededCopies file = lasting(); file.SerializeAsString() != on_disk_) {
-    write_note(store_.disk(), kFileName, file);
+    try {
+      write_note(store_.disk(), kFileName, file);
+    } catch (const Fault&) {
+      // Those who only ask must not fail for another's change, or a disk that takes no writes could not be drained.
+      if (request.take_back().empty() && request.withdrawn().empty() && request.superseded().empty()) return list(now);
+      throw;
+    }
     on_disk_ = file.SerializeAsString();
   }
   {
