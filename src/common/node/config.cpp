@@ -10,6 +10,7 @@
 #include "common/base/fault.h"
 #include "common/base/text_file.h"
 #include "common/net/address.h"
+#include "common/protocol/dataset.h"
 
 namespace dlvr {
 namespace {
@@ -91,6 +92,7 @@ void assign_all(NodeConfig& config, const std::string& prefix, const toml::table
 
 void NodeConfig::validate() const {
   if (name.empty()) throw bad_key("name", "is missing");
+  if (!is_valid_name(name)) throw bad_key("name", "may have only letters, digits, '.', '_' and '-'");
   if (data_dir.empty()) throw bad_key("data_dir", "is missing");
   if (keys_dir.empty()) throw bad_key("keys_dir", "is missing");
   if (listen.empty() && (role != Role::holder || holder.gateways.empty())) throw bad_key("listen", "is missing");

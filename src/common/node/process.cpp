@@ -26,6 +26,23 @@ void lock_for_life(const std::filesystem::path& pid_file, const std::string& nam
   if (fcntl(descriptor, F_SETLK, &lock) != 0) throw Fault(FaultKind::conflict, "running", name + " is running already");
 }
 
+// The id is 0 or less for a process out of reach.
+std::optional<pid_t> locker_of(const std::filesystem::path& pid_file) {
+  const int descriptor = open(pid_file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return std::nullopt;
+  struct flock lock = whole_file();
+  const bool held = fcntl(descriptor, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  close(descriptor);
+  return held ? std::optional(lock.l_pid) : std::nullopt;
+}
+
+void mask_sigterm(int how) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(how, &signals, nullptr);
+}
+
 // A gateway that waits makes its frames late. Others cover for a holder that waits, and its lines must outlast a kill,
 // since they bear out the manifests' events.
 spdlog::sink_ptr log_sink(Role role) {
@@ -58,14 +75,24 @@ void become_node(const NodeConfig& config) {
   std::filesystem::create_directories(config.data_dir);
 }
 
+void exit_at_sigterm() {
+  std::signal(SIGTERM, [](int /*signal*/) { std::_Exit(0); });
+  mask_sigterm(SIG_UNBLOCK);
+}
+
+void put_off_sigterm() { mask_sigterm(SIG_BLOCK); }
+
 std::optional<pid_t> running_pid(const std::filesystem::path& pid_file) {
-  const int descriptor = open(pid_file.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return std::nullopt;
-  struct flock lock = whole_file();
-  // The id is 0 for a process in another namespace, and to kill() that would mean our own process group.
-  const bool held = fcntl(descriptor, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK && lock.l_pid > 0;
-  close(descriptor);
-  return held ? std::optional(lock.l_pid) : std::nullopt;
+  const std::optional<pid_t> pid = locker_of(pid_file);
+  return pid > 0 ? pid : std::nullopt;
+}
+
+bool is_running(const std::filesystem::path& pid_file) { return locker_of(pid_file).has_value(); }
+
+void require_within_reach(const std::filesystem::path& pid_file, const std::string& name) {
+  if (const std::optional<pid_t> pid = locker_of(pid_file); !pid || *pid > 0) return;
+  throw Fault(FaultKind::conflict, "out_of_reach",
+              name + " runs in another container or on another machine, so it can only be stopped there");
 }
 
 }  // namespace dlvr

@@ -81,6 +81,7 @@ void LimitEnforcer::keep_to_cores(int64_t count) const {
 void LimitEnforcer::start_again() const {
   sched_setaffinity(0, sizeof all_cores_, &all_cores_);
   close_files_at_exec();
+  put_off_sigterm();
   execlp(program_invocation_name, program_invocation_name, "holder", "--config", config_file_.c_str(), nullptr);
   spdlog::critical("could not start again: {}", std::generic_category().message(errno));
   std::_Exit(1);

@@ -93,8 +93,9 @@ OwnerLimits OwnerLimits::load(const fs::path& config_file) {
       throw std::runtime_error(fmt::format("{} is no limit, or has the wrong type", table.begin()->first.str()));
     limits.validate();
   } catch (const std::exception& error) {
-    throw Fault(FaultKind::bad_input, "bad_limit",
-                fmt::format("{}: {}. Mend or delete the file", file.string(), error.what()));
+    const char* cure =
+        text.find("data_dir") == std::string::npos ? "Mend or delete the file" : "Mend the file, and keep its data_dir";
+    throw Fault(FaultKind::bad_input, "bad_limit", fmt::format("{}: {}. {}", file.string(), error.what(), cure));
   }
   return limits;
 }

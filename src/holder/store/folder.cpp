@@ -9,6 +9,7 @@
 #include "common/base/fault.h"
 #include "common/base/secret.h"
 #include "holder/store/listing.h"
+#include "holder/store/own_files.h"
 
 namespace dlvr {
 namespace {
@@ -155,6 +156,7 @@ Folder::Folder(std::shared_ptr<Disk> disk) : disk_(std::move(disk)), boot_id_(ra
     throw Fault(FaultKind::conflict, "store_version",
                 fmt::format("the data folder has format {}, and this program reads {}", found->version, kStoreVersion));
   }
+  if (!found) require_names_free(*disk_);
   store_id_ = found ? found->store_id : random_id();
   identity_is_saved_ = found && found->version == kStoreVersion;
   try {
@@ -185,7 +187,7 @@ std::vector<std::shared_ptr<Pack>> Folder::load(uint64_t& damaged) {
   const std::vector<std::string> names = disk_->list();
   std::set<std::string> marks;
   for (const std::string& name : names) {
-    if (name.ends_with(kUnfinishedSuffix)) try_to_remove(*disk_, name);
+    if (is_own_unfinished(name)) try_to_remove(*disk_, name);
     if (name.ends_with(kDamagedSuffix)) marks.insert(name);
   }
   std::unordered_map<std::string, std::shared_ptr<Pack>> listed;

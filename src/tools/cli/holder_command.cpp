@@ -1,6 +1,7 @@
 #include <malloc.h>
 
 #include "common/base/priority.h"
+#include "common/node/process.h"
 #include "holder/drawing/departure.h"
 #include "holder/drawing/draw_service.h"
 #include "holder/drawing/region_announcer.h"
@@ -25,6 +26,7 @@ void keep_freed_memory() {
 }
 
 [[noreturn]] void run_holder(const std::filesystem::path& config_file) {
+  exit_at_sigterm();
   keep_freed_memory();
   LimitEnforcer enforcer(config_file, join_while_resting);
   if (is_short_of_memory(enforcer.config())) mallopt(M_MMAP_THRESHOLD, 512 << 10);

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cctype>
 #include <cstdlib>
 #include <fstream>
 #include <sstream>
@@ -45,6 +47,18 @@ std::string read_crontab() {
   }
 }
 
+fs::path units_folder() {
+  const char *config = std::getenv("XDG_CONFIG_HOME"), *home = std::getenv("HOME");
+  if (config != nullptr && *config != '\0') return fs::path(config) / "systemd/user";
+  return fs::path(home != nullptr ? home : "/nonexistent") / ".config/systemd/user";
+}
+
+bool is_special(unsigned char letter) {
+  return std::iscntrl(letter) != 0 || std::string_view("'\"\\%$").find(static_cast<char>(letter)) != std::string::npos;
+}
+
+void disable(const fs::path& unit) { output_of({"systemctl", "--user", "disable", "--now", unit.filename()}); }
+
 // Without it, the user's services end at logout, and do not start at boot.
 void require_lingering() {
   const std::string user = std::to_string(getuid());
@@ -61,7 +75,7 @@ void require_lingering() {
 Autostart::Autostart(std::string name, fs::path program, fs::path config_file, fs::path log)
     : name_(std::move(name)), program_(std::move(program)), config_file_(std::move(config_file)), log_(std::move(log)) {
   for (const fs::path& path : {program_, config_file_, log_}) {
-    if (path.native().find_first_of("'\"\\%$\n") == std::string::npos) continue;
+    if (std::ranges::none_of(path.native(), is_special)) continue;
     throw Fault(FaultKind::bad_input, "bad_path",
                 path.string() + " cannot be started after a reboot. Move it to a path without ' \" \\ % and $");
   }
@@ -73,12 +87,11 @@ Autostart::By Autostart::arrange() const {
     return By::systemd;
   } catch (const Fault& fault) {
     fmt::print(stderr, "not using systemd: {}\n", fault.what());
-    remove_unit();
   }
   try {
-    const std::string start = fmt::format("'{}' join --no-autostart '{}' >/dev/null 2>&1 # dlvr holder {}\n",
-                                          program_.string(), config_file_.parent_path().string(), name_);
+    const std::string start = fmt::format("'{}'{}{}\n", program_.string(), cron_arguments(), name_);
     set_cron_lines("@reboot " + start + "*/5 * * * * " + start);
+    write_private_text(cron_mark(), "");
     return By::cron;
   } catch (const Fault& fault) {
     fmt::print(stderr, "not using cron: {}\n", fault.what());
@@ -87,40 +100,68 @@ Autostart::By Autostart::arrange() const {
 }
 
 void Autostart::withdraw() const {
-  remove_unit();
+  const auto may_start_again = [&](const char* starter, const Fault& fault, const fs::path& file) {
+    return Fault(FaultKind::unavailable, "still_arranged",
+                 fmt::format("{0} may start {1} again, and cannot be told not to: {2}. Log in on the machine where it "
+                             "joined, without su or sudo, and repeat this. If {0} no longer runs it, delete {3}",
+                             starter, name_, fault.what(), file.string()));
+  };
+  if (const std::optional<fs::path> unit = own_unit()) {
+    try {
+      disable(*unit);
+    } catch (const Fault& fault) {
+      throw may_start_again("systemd", fault, *unit);
+    }
+    fs::remove(*unit);
+  }
   try {
     read_crontab();
-  } catch (const Fault&) {
+  } catch (const Fault& fault) {
+    if (fs::exists(cron_mark())) throw may_start_again("cron", fault, cron_mark());
     return;  // This user has no cron.
   }
   set_cron_lines("");
+  fs::remove(cron_mark());
 }
 
-fs::path Autostart::unit_file() const {
-  const char *config = std::getenv("XDG_CONFIG_HOME"), *home = std::getenv("HOME");
-  if (config != nullptr && *config != '\0') return fs::path(config) / "systemd/user" / unit_name();
-  return fs::path(home != nullptr ? home : "/nonexistent") / ".config/systemd/user" / unit_name();
+std::optional<fs::path> Autostart::own_unit() const {
+  const std::string arguments = fmt::format(" holder --config '{}' ", config_file_.string());
+  std::error_code has_none;
+  for (const fs::directory_entry& entry : fs::directory_iterator(units_folder(), has_none)) {
+    const fs::path& file = entry.path();
+    const bool is_a_holders = file.filename().native().starts_with("dlvr-") && file.extension() == ".service";
+    if (is_a_holders && fs::is_regular_file(file) && read_text(file).find(arguments) != std::string::npos) return file;
+  }
+  return std::nullopt;
 }
+
+std::string Autostart::cron_arguments() const {
+  return fmt::format(" join --no-autostart '{}' >/dev/null 2>&1 # dlvr holder ", config_file_.parent_path().string());
+}
+
+fs::path Autostart::cron_mark() const { return fs::path(config_file_).replace_extension(".cron"); }
 
 void Autostart::add_unit() const {
   require_lingering();
   std::string machine;
   std::ifstream("/etc/machine-id") >> machine;
-  write_private_text(
-      unit_file(),
-      fmt::format(kUnit, fmt::arg("name", name_), fmt::arg("machine", machine), fmt::arg("program", program_.string()),
-                  fmt::arg("config", config_file_.string()), fmt::arg("log", log_.string())));
-  output_of({"systemctl", "--user", "enable", "--now", unit_name()});
-}
-
-void Autostart::remove_unit() const {
-  if (!fs::exists(unit_file())) return;
+  fs::path unit = units_folder() / fmt::format("dlvr-{}.service", name_);
+  for (int number = 2; fs::exists(fs::symlink_status(unit)); ++number)
+    unit.replace_filename(fmt::format("dlvr-{}-{}.service", name_, number));
+  write_private_text(unit, fmt::format(kUnit, fmt::arg("name", name_), fmt::arg("machine", machine),
+                                       fmt::arg("program", program_.string()),
+                                       fmt::arg("config", config_file_.string()), fmt::arg("log", log_.string())));
   try {
-    output_of({"systemctl", "--user", "disable", "--now", unit_name()});
-  } catch (const Fault& fault) {
-    fmt::print(stderr, "{}\n", fault.what());  // Without its file, it is not started at the next boot all the same.
+    output_of({"systemctl", "--user", "enable", "--now", unit.filename()});
+  } catch (const Fault&) {
+    try {
+      disable(unit);
+    } catch (const Fault& fault) {
+      fmt::print(stderr, "{}\n", fault.what());  // It has not started, and without its file it will not.
+    }
+    fs::remove(unit);
+    throw;
   }
-  fs::remove(unit_file());
 }
 
 void Autostart::set_cron_lines(const std::string& lines) const {
@@ -128,7 +169,7 @@ void Autostart::set_cron_lines(const std::string& lines) const {
   std::istringstream old_lines(before);
   std::string table;
   for (std::string line; std::getline(old_lines, line);) {
-    if (!line.ends_with(" # dlvr holder " + name_)) table += line + '\n';
+    if (line.find(cron_arguments()) == std::string::npos) table += line + '\n';
   }
   table += lines;
   if (table == before) return;

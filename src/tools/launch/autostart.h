@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 namespace dlvr {
@@ -16,14 +17,16 @@ class Autostart {
 
   // systemd also starts the holder at once.
   By arrange() const;
-  // systemd also stops it.
+  // systemd also stops it. Throws a Fault if either of them may start it again all the same.
   void withdraw() const;
 
  private:
-  std::string unit_name() const { return "dlvr-" + name_ + ".service"; }
-  std::filesystem::path unit_file() const;
+  // Holders of two clusters can have one name, so a unit or a line is this one's only if it names its folder.
+  std::optional<std::filesystem::path> own_unit() const;
+  std::string cron_arguments() const;
   void add_unit() const;
-  void remove_unit() const;
+  // It is there while the crontab may have the holder's lines.
+  std::filesystem::path cron_mark() const;
   // Puts these in place of the holder's own lines, and keeps all others.
   void set_cron_lines(const std::string& lines) const;
 
