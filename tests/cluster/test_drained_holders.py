@@ -111,8 +111,9 @@ def test_drained_holders_get_no_blocks_though_all_others_forget_their_drains(
     else:
         lose_catalog(cluster)
     cluster.run("recover")
-    assert cluster.revoked() == ["h0", "h1", "h2"]
     new = Noise(cluster, side=2, name="new").put_all()
+    assert not any(leaver in new.holders(block) for leaver in leavers for block in new.blocks)
+    wait_for(lambda: cluster.revoked() == ["h0", "h1", "h2"], "their copies to go off the record")
     for holder in leavers:
         holder.wipe()
     for volume in old, new:
@@ -138,7 +139,7 @@ def test_a_drain_outlasts_a_restore_though_its_holder_cannot_tell_of_it(start_cl
     cluster.run("recover")
     new = Noise(cluster, name="new").put_all()
     assert not any(leaver in new.holders(block) for block in new.blocks)
-    assert cluster.revoked() == [leaver.id]
+    wait_for(lambda: cluster.revoked() == [leaver.id], "its copies to go off the record")
 
 
 def test_a_cancel_that_its_holder_missed_outlasts_a_restore(start_cluster: StartCluster) -> None:

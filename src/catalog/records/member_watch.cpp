@@ -45,6 +45,17 @@ size_t MemberWatch::count_up() const {
   return std::ranges::count_if(states_, [](const auto& member) { return member.second == "up"; });
 }
 
+Time MemberWatch::ask_again() {
+  wanted_since_ = Clock::now();
+  wanted_.notify_all();
+  return wanted_since_;
+}
+
+Async<> MemberWatch::await_answers(Time asked) {
+  const auto is_old = [&](const auto& member) { return member.second == "up" && asked_at_[member.first] < asked; };
+  while (std::ranges::any_of(states_, is_old)) co_await answered_.wait();
+}
+
 bool MemberWatch::is_on_record(const std::string& address) const {
   return catalog_.directory().damaged_members.contains(address);
 }
@@ -81,6 +92,7 @@ Async<> MemberWatch::count_seats(MemberClient& member) {
 Async<> MemberWatch::keep_asking(std::string address, std::unique_ptr<MemberClient> member) {
   const auto request = std::make_shared<const std::string>("{}");
   while (true) {
+    const Time began = Clock::now();
     try {
       const std::string answer =
           co_await member->post("/v3/maintenance/status", request, Clock::now() + kAskingPatience);
@@ -93,8 +105,13 @@ Async<> MemberWatch::keep_asking(std::string address, std::unique_ptr<MemberClie
     } catch (const Fault&) {
       if (states_[address] != "damaged") states_[address] = is_on_record(address) ? "damaged" : "down";
     }
-    const Duration pause = states_[address] == "up" ? kPauseWhileUp : kPauseOtherwise;
-    co_await sleep_for(pause);
+    asked_at_[address] = began;
+    answered_.notify_all();
+    if (states_[address] != "up") {
+      co_await sleep_for(kPauseOtherwise);
+    } else if (began >= wanted_since_) {
+      co_await wanted_.wait(Clock::now() + kPauseWhileUp);
+    }
   }
 }
 

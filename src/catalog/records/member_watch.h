@@ -18,6 +18,9 @@ class MemberWatch {
   // that others have contradicted is "damaged" until it has joined afresh.
   const std::map<std::string, std::string>& states() const { return states_; }
   size_t count_up() const;
+  // The states can be a second old. After these two, a member is "up" only if it has answered since the first.
+  Time ask_again();
+  Async<> await_answers(Time asked);
   // How many voters etcd has on record, of which a quorum is a majority. 0 until a member has told.
   size_t seats() const { return seats_; }
 
@@ -30,6 +33,9 @@ class MemberWatch {
   Catalog& catalog_;
   std::map<std::string, std::string> states_;
   std::map<std::string, MemberId> found_damaged_;  // By this gateway.
+  std::map<std::string, Time> asked_at_;           // When the question that gave each state was put.
+  Time wanted_since_;
+  Signal wanted_, answered_;
   size_t seats_ = 0;
 };
 

@@ -44,11 +44,13 @@ bool write_seen(const std::filesystem::path& file, const record::SeenRevision& s
 void note_holders(const Directory& directory, record::SeenRevision& seen) {
   seen.clear_holders();
   for (const auto& [name, holder] : directory.holders) {
-    if (is_released(holder) && !holder.revoked()) continue;
+    const bool has_left = holder.revoked() || holder.drained();
+    if (is_released(holder) && !has_left) continue;
     record::Holder& noted = (*seen.mutable_holders())[name];
     noted.set_group(holder.group());
     noted.set_address(holder.address());
-    noted.set_revoked(holder.revoked());
+    noted.set_revoked(has_left);
+    noted.set_drained(holder.drained());
   }
 }
 
@@ -158,7 +160,7 @@ bool CatalogMemory::plan_holders(const Directory& directory, Txn& txn) const {
     return true;
   }
   return std::ranges::any_of(seen_.holders(), [&](const auto& holder) {
-    return holder.second.revoked() && revoke_holder_again(directory, holder.first, txn);
+    return holder.second.revoked() && revoke_holder_again(directory, holder.first, holder.second.drained(), txn);
   });
 }
 

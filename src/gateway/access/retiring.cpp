@@ -28,7 +28,7 @@ bool can_do_without(const Directory& directory, const std::string& holder) {
 Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit) {
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     record::Holder record = record_of(directory, holder);
-    if (record.revoked() && !draining) {
+    if ((record.revoked() || record.drained()) && !draining) {
       throw Fault(FaultKind::conflict, "revoked",
                   holder + " has been drained or revoked, which is final: install its machine under a new name");
     }
@@ -53,12 +53,14 @@ Async<> end_drain(Revocations& revocations, std::string holder, Revision checked
     if (directory.last_change_of(keys::kHolders + holder) != checked) {
       throw Fault(FaultKind::unavailable, "catalog_changed", "the holder's record has changed meanwhile");
     }
+    if (is_draining_again(record)) plan_giving_up(directory, record.id(), txn);
     record.set_emptying(false);
     record.set_drained(true);
     record.set_revoked(true);
     txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
     record::Revocation revocation;
     revocation.set_holder(holder);
+    revocation.set_drained(true);
     return revocation;
   };
   co_await revocations.withdraw("holder/" + holder, plan);
@@ -68,7 +70,7 @@ Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permi
   validate_name(holder);
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
     const auto known = directory.holders.find(holder);
-    if (known != directory.holders.end() && known->second.revoked()) return std::nullopt;
+    if (known != directory.holders.end() && known->second.revoked() && !known->second.drained()) return std::nullopt;
     permit.require();
     if (known == directory.holders.end() &&
         (directory.gateway_urls.contains(holder) || directory.admin_tokens.contains(holder))) {
@@ -77,7 +79,8 @@ Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permi
                       " is a gateway, and only holders can be revoked: `dlvr retire` it, and if its keys are lost, "
                       "make a new site");
     }
-    if (known != directory.holders.end()) plan_giving_up(directory, known->second.id(), txn);
+    if (known != directory.holders.end() && !known->second.revoked())
+      plan_giving_up(directory, known->second.id(), txn);
     return shut_out_holder(directory, holder, txn);
   };
   co_await revocations.withdraw("holder/" + holder, plan);

@@ -36,10 +36,17 @@ void RevocationCopies::follow_directory() {
     digest_ += digest_of_lost_token(hash);
   }
   for (const auto& [name, holder] : context_.catalog.directory().holders) {
-    if (!holder.revoked() || !holders_.insert(name).second) continue;
+    if (!holder.revoked() && !holder.drained()) continue;
+    const Leaver leaver = !holder.revoked()  ? Leaver::draining_again
+                          : holder.drained() ? Leaver::drained
+                                             : Leaver::distrusted;
+    if (holders_.contains(name) && holders_.at(name) >= leaver) continue;
+    holders_[name] = leaver;
     record::Revocation revocation;
     revocation.set_holder(name);
-    in_order_.push_back({"", name, sign_grant(context_.node.endpoint().credentials(), revocation, kSignatureLifetime)});
+    revocation.set_drained(holder.drained());
+    in_order_.push_back(
+        {"", name, sign_grant(context_.node.endpoint().credentials(), revocation, kSignatureLifetime), leaver});
   }
   if (in_order_.size() == before) return;
   grew_at_ = Clock::now();
@@ -116,8 +123,9 @@ bool RevocationCopies::are_kept() const {
 void RevocationCopies::learn_of_holder(const std::string& signed_revocation) {
   try {
     const auto revocation = grants_.open<record::Revocation>(signed_revocation);
-    if (!revocation.has_holder() || !reported_holders_.insert(revocation.holder()).second) return;
-    context_.node.endpoint().revoke_holder(revocation.holder());
+    if (!revocation.has_holder() || !reported_holders_.emplace(revocation.holder(), revocation.drained()).second)
+      return;
+    if (!revocation.drained()) context_.node.endpoint().revoke_holder(revocation.holder());
     context_.catalog.changed().notify_all();
   } catch (const Fault& fault) {
     spdlog::debug("a holder's note of a revoked holder: {}", fault.what());
@@ -134,7 +142,7 @@ Async<> RevocationCopies::ask(HolderId holder, Told& told) {
     if (reported_tokens_.insert(hash).second) context_.catalog.changed().notify_all();
   }
   for (const auto& [name, revocation] : reply.message.revoked_holders()) {
-    if (!holders_.contains(name)) learn_of_holder(revocation);
+    if (!holders_.contains(name) || holders_.at(name) == Leaver::draining_again) learn_of_holder(revocation);
   }
   if (reply.message.are_the_same()) told.tokens_had = asked;
   const bool had_enough = has_heard_enough();
@@ -173,8 +181,16 @@ Async<> RevocationCopies::tell(std::shared_ptr<Told> told, size_t begin, size_t 
   for (size_t n = begin; n < end; ++n) {
     const Copy& copy = in_order_[n];
     // Holders go on each connection, so that the signatures are renewed with the certificates.
-    if (!copy.holder.empty()) (*request.mutable_revoked_holders())[copy.holder] = copy.signed_revocation;
-    if (copy.holder.empty() && n >= told->tokens_had) request.add_hashes(copy.token_hash);
+    if (copy.holder.empty()) {
+      if (n >= told->tokens_had) request.add_hashes(copy.token_hash);
+    } else if (copy.leaver != holders_.at(copy.holder)) {
+      continue;  // A later copy says more.
+    } else if (copy.leaver == Leaver::draining_again) {
+      request.add_draining_again(copy.holder);
+    } else {
+      (*request.mutable_revoked_holders())[copy.holder] = copy.signed_revocation;
+      if (copy.leaver == Leaver::drained) request.add_drained(copy.holder);
+    }
   }
   try {
     co_await told->connection->call<wire::LostTokens>(request, Lane::control, kCallTimeout);
@@ -199,7 +215,9 @@ bool RevocationCopies::has_catalog_forgotten_token() const {
 // A replica that only lags has caught up by the time that the plan sees it.
 Async<> RevocationCopies::keep_correcting_catalog() {
   Catalog& catalog = context_.catalog;
-  const auto is_revoked = [&](const std::string& name) { return holders_.contains(name); };
+  const auto is_revoked = [&](const auto& report) {
+    return remembers_revocation(catalog.directory(), report.first, report.second);
+  };
   const std::function plan = [this](const Directory& directory, Txn& txn) {
     if (has_catalog_forgotten_token()) {
       spdlog::warn("the catalog has forgotten that a token was revoked, so it has gone back in time");
@@ -207,8 +225,8 @@ Async<> RevocationCopies::keep_correcting_catalog() {
       if (const std::string& admin = session_.admin_hash(); is_lost(admin) && is_in_force(admin))
         put_revocation("admin/" + admin, remove_token(admin, txn), txn);
     }
-    for (const std::string& name : reported_holders_) {
-      if (revoke_holder_again(directory, name, txn)) return;
+    for (const auto& [name, was_drained] : reported_holders_) {
+      if (revoke_holder_again(directory, name, was_drained, txn)) return;
     }
   };
   while (true) {

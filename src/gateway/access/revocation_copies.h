@@ -13,7 +13,8 @@ namespace dlvr {
 
 // Gives every holder a copy of the catalog's revoked tokens and holders, which ends their grants. Revocations are
 // final, so copies merge by union. One that a holder has and the catalog lacks shows that the catalog has gone back: a
-// holder is then revoked again, and for a token, all users' tokens are void. The admin token is also revoked again.
+// holder is then revoked or drained again, and for a token, all users' tokens are void. The admin token is also revoked
+// again.
 class RevocationCopies {
  public:
   RevocationCopies(Context& context, const Session& session);
@@ -34,9 +35,12 @@ class RevocationCopies {
   bool are_kept() const;
 
  private:
+  // A holder can only go down this list.
+  enum class Leaver { draining_again, drained, distrusted };
   struct Copy {
     std::string token_hash;                 // Either this,
     std::string holder, signed_revocation;  // or these.
+    Leaver leaver = Leaver::distrusted;
   };
   // How far a connection has got in `in_order_`.
   struct Told {
@@ -57,7 +61,8 @@ class RevocationCopies {
 
   Context& context_;
   const Session& session_;
-  std::set<std::string> tokens_, holders_;
+  std::set<std::string> tokens_;
+  std::map<std::string, Leaver> holders_;
   std::vector<Copy> in_order_;  // The same, as they became known.
   uint64_t digest_ = 0;
   Time grew_at_;
@@ -65,7 +70,8 @@ class RevocationCopies {
   std::map<HolderId, std::shared_ptr<Told>> told_;
   std::set<HolderId> heard_, with_gaps_;  // The second have answered too, but may have lost what they were told.
   bool had_heard_enough_ = false;         // For good, since a recovery puts absent holders on record.
-  std::set<std::string> reported_tokens_, reported_holders_;
+  std::set<std::string> reported_tokens_;
+  std::set<std::pair<std::string, bool>> reported_holders_;  // Each with whether it was only drained.
   Signal grew_, answered_;
 };
 

@@ -7,16 +7,26 @@
 #include "common/base/secret.h"
 
 namespace dlvr {
+namespace {
 
-record::Revocation shut_out_holder(const Directory& directory, const std::string& name, Txn& txn) {
+record::Holder record_as_leaver(const Directory& directory, const std::string& name) {
   record::Holder record;
   if (const auto known = directory.holders.find(name); known != directory.holders.end()) {
     record = known->second;
   } else {
     record.set_id(directory.holders.size());
   }
-  record.set_revoked(true);
   record.set_draining(true);
+  return record;
+}
+
+}  // namespace
+
+record::Revocation shut_out_holder(const Directory& directory, const std::string& name, Txn& txn) {
+  record::Holder record = record_as_leaver(directory, name);
+  if (record.revoked() && record.drained()) record.set_replaced(true);
+  record.set_drained(false);
+  record.set_revoked(true);
   txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
   record::Revocation revocation;
   revocation.set_holder(name);
@@ -42,9 +52,21 @@ void record_admin_token(const Directory& directory, const std::string& gateway, 
   for (const std::string& other : replaced) put_revocation("admin/" + other, remove_token(other, txn), txn);
 }
 
-bool revoke_holder_again(const Directory& directory, const std::string& name, Txn& txn) {
+bool remembers_revocation(const Directory& directory, const std::string& name, bool was_drained) {
   const auto holder = directory.holders.find(name);
-  if (holder != directory.holders.end() && holder->second.revoked()) return false;
+  return holder != directory.holders.end() && (holder->second.revoked() || (was_drained && holder->second.drained()));
+}
+
+bool revoke_holder_again(const Directory& directory, const std::string& name, bool was_drained, Txn& txn) {
+  if (remembers_revocation(directory, name, was_drained)) return false;
+  if (was_drained) {
+    spdlog::warn("the catalog has forgotten that holder {} was drained, so it is drained again", name);
+    record::Holder record = record_as_leaver(directory, name);
+    record.set_emptying(false);
+    record.set_drained(true);
+    txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
+    return true;
+  }
   spdlog::warn("the catalog has forgotten that holder {} was revoked, so it is revoked again", name);
   put_revocation("holder/" + name, shut_out_holder(directory, name, txn), txn);
   return true;

@@ -15,9 +15,12 @@ record::Revocation remove_token(const std::string& hash, Txn& txn, const std::st
 // (common/node/catalog_terms.h). Revokes every other: a gateway with old keys may still run on its holders' lease.
 void record_admin_token(const Directory& directory, const std::string& gateway, const std::string& hash, Txn& txn);
 
-// For a revocation that the catalog may have forgotten. If it gives true, it may have taken the next holder's id, so
-// add no other.
-bool revoke_holder_again(const Directory& directory, const std::string& name, Txn& txn);
+// For a revocation that the catalog may have forgotten. If that only ended a drain, the holder may have been given
+// copies since, so it is drained again first. If this gives true, it may have taken the next holder's id, so add no
+// other.
+bool revoke_holder_again(const Directory& directory, const std::string& name, bool was_drained, Txn& txn);
+// Whether that would change nothing.
+bool remembers_revocation(const Directory& directory, const std::string& name, bool was_drained);
 
 // Gives it an id, and adds its record. `subject` names what is taken away, as in "dataset/nova".
 void put_revocation(const std::string& subject, record::Revocation revocation, Txn& txn);

@@ -297,7 +297,7 @@ DataService::DataService(Node& node, asio::thread_pool& workers, std::function<d
   node.add_health_check([this] { return parts_->lease.is_valid() ? "" : parts_->lease.trouble(); });
   node.add_health_check([this] { return parts_->recovery.is_hearing_names() ? "still listing the holders" : ""; });
   add_status_metrics(parts_->context);
-  spawn(node.loop(), end_drains_of_earlier_releases(parts_->context, parts_->revocations));
+  spawn(node.loop(), end_former_drains(parts_->context, parts_->revocations));
   node.metrics().gauge("dlvr_timesteps_in_memory", "Ready timesteps whose summaries are in memory.",
                        [this] { return parts_->facts.count_in_memory(); });
   node.metrics().gauge("dlvr_timesteps_on_disk", "Ready timesteps whose summaries are on this gateway's disk.",

@@ -102,6 +102,7 @@ Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
     members_.at(link.id).was_met = true;
     spawn(node_.loop(), ask_room(link.id));
   });
+  node.fleet().on_disconnect([this](const FleetMember& link) { members_.at(link.id).run = {}; });
   node.router().serve<wire::Join, wire::Joined>(Role::holder,
                                                 [this](auto request) { return join(std::move(request)); });
   node.router().serve<wire::LocateHolder, wire::Source>(
@@ -248,8 +249,13 @@ Async<std::set<BlockId>> Roster::lacking(HolderId id, BlockTree tree, wire::Bloc
 
 Async<wire::Inventory> Roster::take_inventory(HolderId id, wire::TakeInventory request) {
   const Lane lane = request.list().empty() ? Lane::control : Lane::bulk;
+  const ConnectionPtr asked = find(id) ? find(id)->link->connection : nullptr;
   auto reply = co_await call<wire::Inventory>(id, std::move(request), lane, kAnswerTimeout);
   Member& member = members_.at(id);
+  if (asked && asked == member.link->connection) {
+    member.run.boot_id = reply.message.stamp().boot_id();
+    note_losses(id, reply.message.losses());
+  }
   member.room_bytes = reply.message.room_bytes();
   member.cache_bytes = reply.message.cache_bytes();
   member.region_bytes = reply.message.region_bytes();
@@ -345,6 +351,7 @@ Async<> Roster::require_own_folder(const wire::Join& join, const std::string& na
   if (folder == Folder::own) co_return;
   if (folder == Folder::foreign) {
     spdlog::warn("holder {} is refused, since its folder has the data of another cluster", name);
+    unadopted_[name] = Time::max();  // It exits, and does not ask again.
     throw Fault(FaultKind::conflict, "other_cluster", "its folder has the data of another cluster");
   }
   unadopted_[name] = Clock::now();
@@ -354,8 +361,16 @@ Async<> Roster::require_own_folder(const wire::Join& join, const std::string& na
 
 std::vector<std::string> Roster::unadopted() const {
   std::vector<std::string> names;
+  const Directory& directory = catalog_.directory();
+  const auto is_awaited = [&](const std::string& name) {
+    if (!directory.recovering || !directory.holders.contains(name)) return false;
+    const Member& member = members_.at(directory.holders.at(name).id());
+    return member.has_failed() && !member.released && !is_listed(directory, member.id()) &&
+           !is_written_off(directory, member.id());
+  };
   for (const auto& [name, refused_at] : unadopted_) {
-    if (Clock::now() < refused_at + kRefusalMemory) names.push_back(name);
+    if (refused_at == Time::max() ? is_awaited(name) : Clock::now() < refused_at + kRefusalMemory)
+      names.push_back(name);
   }
   return names;
 }

@@ -9,6 +9,7 @@
 #include "catalog/records/catalog.h"
 #include "common/node/node.h"
 #include "common/protocol/storage.pb.h"
+#include "gateway/cluster/holder_run.h"
 #include "gateway/placement/attendance.h"
 #include "gateway/placement/placement.h"
 #include "gateway/placement/weights.h"
@@ -20,8 +21,13 @@ inline bool is_released(const record::Holder& holder) {
   return holder.revoked() || (holder.draining() && !holder.emptying());
 }
 
+// Whether the catalog had forgotten the end of its drain. It is shut out again once it has nothing that is needed.
+inline bool is_draining_again(const record::Holder& holder) { return holder.drained() && !holder.revoked(); }
+
 // Whether it has left, and no block is short of a copy for that.
-inline bool is_replaced(const record::Holder& holder) { return holder.drained() || holder.replaced(); }
+inline bool is_replaced(const record::Holder& holder) {
+  return holder.revoked() && (holder.drained() || holder.replaced());
+}
 
 // The holders, as the catalog records them and as this gateway finds them. Feeds the Fleet, and answers joins.
 class Roster {
@@ -37,6 +43,7 @@ class Roster {
     uint64_t part_bytes = 0;                    // The regions' bytes include these.
     std::map<DatasetId, uint64_t> dataset_bytes;
     std::optional<uint64_t> cache_bytes;
+    HolderRun run;  // As it has told on its present connection. Until then, it is none that a holder can have.
     Time room_rechecked;
     Time stored_at;  // When it last stored a put of this gateway's.
     bool was_met = false, had_failed = false;
@@ -78,6 +85,11 @@ class Roster {
   }
   void note_room(HolderId id, uint64_t room_bytes) { members_.at(id).room_bytes = room_bytes; }
 
+  // A notice can overtake an inventory.
+  void note_losses(HolderId id, uint64_t losses) {
+    members_.at(id).run.losses = std::max(members_.at(id).run.losses, losses);
+  }
+
   // Is notified when a holder connects, or its liveness changes.
   Signal& changed() { return changed_; }
 
@@ -114,7 +126,7 @@ class Roster {
   // Which of these blocks the holder does not have, synced. All of them, if it does not answer.
   Async<std::set<BlockId>> lacking(HolderId id, BlockTree tree, wire::BlockSet blocks);
 
-  // Also notes the holder's room.
+  // Also notes the holder's room and run.
   Async<wire::Inventory> take_inventory(HolderId id, wire::TakeInventory request);
 
  private:

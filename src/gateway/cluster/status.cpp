@@ -52,31 +52,47 @@ nlohmann::json policy_of(const NodeConfig& config) {
   return policy;
 }
 
-Async<Shortage> own_shortage(Context& context) {
+// What this gateway can count without the director.
+struct OwnShortage : Shortage {
+  std::set<HolderId> down;  // When it counted.
+};
+
+Async<OwnShortage> own_shortage(Context& context) {
   std::vector<Availability> holders;
+  std::set<HolderId> failed;
   const Time now = Clock::now();
   for (const auto& [id, member] : context.roster.members()) {
     const bool down = member.has_failed(), part_time = member.is_part_time();
     if (!down && !part_time) continue;
+    if (down) failed.insert(id);
     holders.resize(id + 1);
     holders[id] = {down, part_time,
                    down && part_time && !member.has_failed_since(now - member.grace(context.grace_periods()))};
   }
   std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
   std::erase_if(block_tables, [&](const BlockTable& table) { return is_hidden(context, table); });
-  if (holders.empty() && std::ranges::none_of(block_tables, &BlockTable::has_vacancies)) co_return Shortage();
-  const auto count = [&] { return count_shortage(block_tables, holders); };
+  if (holders.empty() && std::ranges::none_of(block_tables, &BlockTable::has_vacancies)) co_return OwnShortage();
+  const auto count = [&] { return OwnShortage{count_shortage(block_tables, holders), failed}; };
   co_return co_await run_on(context.workers, count);
 }
 
-Async<> count_forever(Context& context, std::shared_ptr<Shortage> shortage) {
+Async<> count_forever(Context& context, std::shared_ptr<OwnShortage> shortage) {
   while (true) {
     co_await sleep_for(kCountInterval);
     *shortage = co_await own_shortage(context);
   }
 }
 
-RepairStatus with_directors_report(const Catalog& catalog, const Shortage& own) {
+// Whether each holder has been counted as this gateway finds it now: as down, or by an audit of its present run.
+bool allows_for_all_holders(const Roster& roster, const record::Repair& repair, const OwnShortage& own) {
+  return std::ranges::all_of(std::views::values(roster.members()), [&](const Roster::Member& member) {
+    return member.has_failed() ? own.down.contains(member.id())
+                               : std::ranges::binary_search(repair.audited_runs(), member.run.mark());
+  });
+}
+
+RepairStatus with_directors_report(const Context& context, const OwnShortage& own) {
+  const Catalog& catalog = context.catalog;
   const Directory& directory = catalog.directory();
   const record::Repair& repair = directory.repair;
   const uint64_t blocks_short = std::max(repair.blocks_short(), own.blocks_short);
@@ -95,7 +111,8 @@ RepairStatus with_directors_report(const Catalog& catalog, const Shortage& own) 
           .blocks_short_for_now = blocks_short - in_need,
           .blocks_without_steady_copy = own.blocks_without_steady_copy,
           .current = catalog.is_up() && !directory.recovering && has_fresh_report(directory) &&
-                     repair.holders_unchecked() == 0 && repair.recovered_revision() == directory.recovered_revision};
+                     repair.holders_unchecked() == 0 && repair.recovered_revision() == directory.recovered_revision &&
+                     allows_for_all_holders(context.roster, repair, own)};
 }
 
 }  // namespace
@@ -106,25 +123,28 @@ bool has_fresh_report(const Directory& directory) {
 }
 
 Async<RepairStatus> repair_status(Context& context) {
-  const Shortage own = co_await own_shortage(context);
-  co_return with_directors_report(context.catalog, own);
+  const OwnShortage own = co_await own_shortage(context);
+  co_return with_directors_report(context, own);
 }
 
 Async<ClusterStatus> cluster_status(Context& context) {
+  const Time asked = context.members.ask_again();
   const Freshness freshness = co_await context.catalog.try_catch_up();
+  co_await context.members.await_answers(asked);
   const bool is_current = freshness == Freshness::current;
   if (context.catalog.is_up()) co_await context.catalog.load_all();
   const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
   const bool has_all_blocks = context.catalog.replica().unloaded().empty();
   const auto count = [&] { return count_holdings(block_tables); };
   const std::map<HolderId, Holding> holdings = co_await run_on(context.workers, count);
-  RepairStatus repair = co_await repair_status(context);
-  repair.current &= is_current;
+  const OwnShortage own = co_await own_shortage(context);
 
   TimeSlice slice;
   std::map<std::string, int64_t> expiries = certificate_expiries(context);
   co_await slice.yield_if_spent();
 
+  RepairStatus repair = with_directors_report(context, own);
+  repair.current &= is_current;
   const Directory& directory = context.catalog.directory();
   ClusterStatus status{.catalog_up = is_current && context.catalog.is_up(),
                        .catalog_members = context.members.states(),
@@ -167,20 +187,20 @@ void add_status_metrics(Context& context) {
   metrics.gauge("dlvr_holders_full", "Holders that have used 95% of their room.",
                 [&] { return std::ranges::count_if(std::views::values(context.roster.members()), is_full); });
   watch_certificates(context);
-  const auto own = std::make_shared<Shortage>();
+  const auto own = std::make_shared<OwnShortage>();
   spawn(context.node.loop(), count_forever(context, own));
   // A figure that may be out of date is never 0.
-  const auto of_repair = [&catalog, own](auto field) {
-    return [&catalog, own, field] {
-      const RepairStatus repair = with_directors_report(catalog, *own);
+  const auto of_repair = [&context, own](auto field) {
+    return [&context, own, field] {
+      const RepairStatus repair = with_directors_report(context, *own);
       return repair.current || repair.*field > 0 ? static_cast<double>(repair.*field) : std::nan("");
     };
   };
   metrics.gauge("dlvr_blocks_short", "Saved blocks with fewer than three live copies.",
                 of_repair(&RepairStatus::blocks_short));
   metrics.gauge("dlvr_blocks_short_for_now", "Of those, the ones that only wait for part-time holders.",
-                [&catalog, own] {
-                  const RepairStatus repair = with_directors_report(catalog, *own);
+                [&context, own] {
+                  const RepairStatus repair = with_directors_report(context, *own);
                   // It is subtracted from an alert, so it must not excuse what has yet to be checked.
                   if (!repair.current) return repair.blocks_short > repair.blocks_short_for_now ? 0 : std::nan("");
                   return static_cast<double>(repair.blocks_short_for_now);

@@ -105,7 +105,8 @@ Async<> reopen_former_drains(Catalog& catalog) {
   bool has_more = catalog.directory().is_lost;
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     for (auto [name, holder] : directory.holders) {
-      if (holder.revoked() || !is_released(holder) || txn.puts.size() == kMaxTxnOperations / 2) continue;
+      if (holder.revoked() || holder.drained() || !is_released(holder) || txn.puts.size() == kMaxTxnOperations / 2)
+        continue;
       holder.set_emptying(true);
       txn.puts.push_back({keys::kHolders + name, holder.SerializeAsString()});
     }

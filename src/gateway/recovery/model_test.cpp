@@ -2,6 +2,8 @@
 // the messages and the transactions, is modelled: each step happens at once, and no gateway remembers anything.
 // journal/generations.md says which histories are left out.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <spdlog/spdlog.h>
 
 #include <random>
 
@@ -9,6 +11,7 @@
 #include "catalog/records/keys.h"
 #include "catalog/records/recovering.h"
 #include "gateway/access/keepers.h"
+#include "gateway/access/revoking.h"
 #include "gateway/cluster/newcomers.h"
 #include "gateway/recovery/found_blocks.h"
 #include "gateway/recovery/recover_deletions.h"
@@ -23,12 +26,13 @@ constexpr int kSteps = 40, kSeeds = 30000, kMostHolders = 10, kBlocks = 3;
 
 enum class OldRule {
   none,
+  none_and_no_excuse,
   recovered_deletion_destroys,
   write_off_lasts_for_ever,
   emptied_holder_is_a_witness,
   emptied_holder_is_whole_at_once,
   newcomer_takes_uploads,
-  leaver_takes_uploads,
+  forgotten_drain_shuts_out,
   recovery_reopens,
 };
 
@@ -55,9 +59,10 @@ struct ModelHolder {
 };
 
 struct ModelCatalog {
-  Directory directory;  // For its generation, write-offs and deletions, and whether it is recovering.
+  Directory directory;  // For its generation, write-offs, deletions and leavers, and whether it is recovering.
   std::map<DatasetId, DatasetEntry> datasets;
   std::map<Block, Fingerprint> blocks;
+  std::map<Block, Ids> homes;
   Ids members, newcomers, leavers, listed, with_gaps, refilling;
   std::map<int, Revision> tokens;
   std::set<int> lost_tokens;
@@ -139,6 +144,18 @@ class History {
   Ids up() const {
     return members([this](HolderId id) { return holders_[id].is_up; });
   }
+  bool is_shut_out(HolderId id) const {
+    const auto record = directory_.holders.find(std::to_string(id));
+    return record != directory_.holders.end() && record->second.revoked();
+  }
+  // With the leavers that are being drained again.
+  Ids reachable() const {
+    Ids found;
+    for (const HolderId id : catalog_.members) {
+      if (holders_[id].is_up && !is_shut_out(id)) found.insert(id);
+    }
+    return found;
+  }
   bool is_given_up(HolderId id) const {
     return rule_ == OldRule::write_off_lasts_for_ever ? was_written_off(directory_, id)
                                                       : is_written_off(directory_, id);
@@ -200,15 +217,14 @@ class History {
     if (catalog_.blocks.contains(block) || is_closed(directory_, dataset)) return;
     if (is_sealed(directory_, dataset) && rule_ != OldRule::recovery_reopens) return;
     if (directory_.recovering && !directory_.is_lost) return;  // Left out: see the journal.
-    if (directory_.recovering && !verdict().knows_leavers && rule_ != OldRule::leaver_takes_uploads) return;
+    if (directory_.recovering && !verdict().knows_leavers) return;
     const std::vector<HolderId> homes = choose_homes();
     if (homes.size() < kCopies) return;
     spread();
     for (const HolderId home : homes) give(home, {block, step_});
     catalog_.blocks[block] = step_;
     require(!confirmed_.contains(block), "a saved block was replaced");
-    const auto has_left = [this](HolderId home) { return drained_.contains(home); };
-    require(has_written_off_ || !std::ranges::all_of(homes, has_left), "a block was saved on drained holders alone");
+    catalog_.homes[block] = {homes.begin(), homes.end()};
     confirmed_[block] = step_;
     first_homes_[block] = homes;
   }
@@ -289,11 +305,12 @@ class History {
   }
 
   bool copy_all_to(const std::vector<HolderId>& homes) {
-    const Ids sources = up();
+    const Ids sources = reachable();
     return std::ranges::all_of(catalog_.blocks, [&](const auto& entry) {
       const std::pair copy(entry.first, entry.second);
       if (std::ranges::none_of(sources, [&](HolderId id) { return holders_[id].copies.contains(copy); })) return false;
       for (const HolderId home : homes) give(home, copy);
+      catalog_.homes[entry.first] = {homes.begin(), homes.end()};
       return true;
     });
   }
@@ -310,9 +327,11 @@ class History {
     if (!copy_all_to({staying.begin(), staying.end()})) return;
     for (const HolderId leaver : members([this](HolderId id) { return !holders_[id].is_up; })) {
       catalog_.leavers.insert(leaver);
-      drained_.insert(leaver);
+      shut_out(leaver);
     }
   }
+
+  void shut_out(HolderId leaver) { directory_.holders[std::to_string(leaver)].set_revoked(true); }
 
   void back_up() { backups_.push_back(catalog_); }
 
@@ -328,10 +347,7 @@ class History {
   void list_site() {
     if (!awaits_holders(directory_)) return;
     directory_.holder_list = {"given"};
-    for (size_t id = 0; id < holders_.size(); ++id) {
-      catalog_.members.insert(id);
-      if (drained_.contains(id)) catalog_.leavers.insert(id);  // It is kept out.
-    }
+    for (size_t id = 0; id < holders_.size(); ++id) catalog_.members.insert(id);  // Drained ones too.
   }
 
   void cut_power() { commit(plan_check); }
@@ -356,7 +372,8 @@ class History {
     for (size_t id = 0; id < holders_.size(); ++id) {
       if (holders_[id].is_up && catalog_.members.insert(id).second && step_ > 1) catalog_.newcomers.insert(id);
     }
-    for (const HolderId id : up()) catalog_.leavers.insert(holders_[id].leavers.begin(), holders_[id].leavers.end());
+    for (const HolderId id : up())
+      std::ranges::for_each(holders_[id].leavers, [this](auto one) { recover_drain(one); });
     if (recover_holders()) show_sign(nullptr);
     if (recover_tokens() > 0) commit(plan_loss);
     for (const HolderId id : up())
@@ -381,8 +398,26 @@ class History {
       });
     }
     spread();
+    drain_again();
     // A write-off that took nothing excuses nothing later.
     if (!directory_.recovering && directory_.write_offs.holders().empty() && has_all_blocks()) has_written_off_ = false;
+  }
+
+  void recover_drain(HolderId leaver) {
+    if (!catalog_.leavers.insert(leaver).second) return;
+    Txn txn;
+    revoke_holder_again(directory_, std::to_string(leaver), rule_ != OldRule::forgotten_drain_shuts_out, txn);
+    for (const auto& put : txn.puts) directory_.apply({.key = put.key, .value = put.value, .revision = revision_});
+  }
+
+  void drain_again() {
+    const std::vector<HolderId> heirs = catalog_.leavers.empty() ? std::vector<HolderId>() : choose_homes();
+    for (const HolderId leaver : catalog_.leavers) {
+      if (directory_.recovering || is_shut_out(leaver) || heirs.size() < kCopies) continue;
+      copy_all_to(heirs);
+      const auto is_on_record = [&](const auto& entry) { return catalog_.homes.at(entry.first).contains(leaver); };
+      if (std::ranges::none_of(catalog_.blocks, is_on_record)) shut_out(leaver);
+    }
   }
 
   // Unless the recovery awaits the operator's list, or holders on it.
@@ -422,7 +457,7 @@ class History {
   void recover_datasets() {
     std::map<DatasetId, HolderSurvey::OfDataset> survey;
     std::map<DatasetId, uint64_t> epochs;
-    for (const HolderId holder : up()) {
+    for (const HolderId holder : reachable()) {
       for (const auto& [id, note] : holders_[holder].notes) {
         HolderSurvey::OfDataset& found = survey[id];
         if (note.epoch) found.described[{}].push_back(holder);
@@ -461,7 +496,7 @@ class History {
 
   void recover_blocks() {
     std::map<DatasetId, std::vector<FoundCopy>> copies;
-    for (const HolderId id : up()) {
+    for (const HolderId id : reachable()) {
       for (const auto& [block, content] : holders_[id].copies) {
         if (catalog_.datasets.contains(block.first) && !catalog_.blocks.contains(block))
           copies[block.first].push_back({block.second, content, id, true});
@@ -470,8 +505,10 @@ class History {
     for (const auto& [id, of_dataset] : copies) {
       show_sign(&catalog_.datasets.at(id));
       const BlockTable unsaved({id, 0}, Geometry{.shape = {16 * kBlocks, 16, 16}, .block = 16}, 1);
-      for (const FoundBlock& block : choose_blocks(unsaved, of_dataset, {}).clear)
+      for (const FoundBlock& block : choose_blocks(unsaved, of_dataset, {}).clear) {
         catalog_.blocks[{id, block.block}] = block.fingerprint;
+        catalog_.homes[{id, block.block}] = {block.holders.begin(), block.holders.end()};
+      }
     }
   }
 
@@ -496,7 +533,8 @@ class History {
     const auto is_forgotten = [this](HolderId id) {
       return barely_known_.contains(id) && !catalog_.members.contains(id);
     };
-    return has_images_ && std::ranges::any_of(first_homes_.at(block), is_forgotten);
+    return rule_ != OldRule::none_and_no_excuse && has_images_ &&
+           std::ranges::any_of(first_homes_.at(block), is_forgotten);
   }
 
   void tell(HolderId id) {
@@ -544,6 +582,12 @@ class History {
   void check_the_end() {
     require(!directory_.recovering, "the recovery did not end with every holder up");
     require(has_all_blocks(), "a saved block did not come back");
+    for (const auto& [block, content] : confirmed_) {
+      const auto has_it = [&, copy = std::pair(block, content)](HolderId id) {
+        return holders_[id].copies.contains(copy);
+      };
+      require(std::ranges::any_of(reachable(), has_it), "a saved block was shut out with its holders");
+    }
     for (const DatasetId id : deleted_)
       require(!catalog_.datasets.contains(id) || directory_.hidden.contains(id), "a deletion was undone");
     for (const int token : revoked_tokens_) require(!is_in_force(token), "a revoked token works");
@@ -564,7 +608,6 @@ class History {
   std::map<Block, std::vector<HolderId>> first_homes_;
   std::set<DatasetId> deleted_;
   std::set<int> revoked_tokens_;
-  Ids drained_;
   Ids barely_known_;         // They were admitted while older holders of under three groups were up.
   bool has_images_ = false;  // The catalog last went back without knowing it.
   bool has_written_off_ = false;
@@ -572,6 +615,7 @@ class History {
 };
 
 std::string first_broken_promise(OldRule rule, int seeds = kSeeds) {
+  spdlog::set_level(spdlog::level::err);
   for (int seed = 0; seed < seeds; ++seed) {
     const std::string broken = History(seed, rule).run();
     if (!broken.empty()) return broken + " of seed " + std::to_string(seed);
@@ -596,8 +640,12 @@ TEST(RecoveryModel, FindsBlocksThatAreReplacedIfARecoveryReopens) {
   EXPECT_THAT(first_broken_promise(OldRule::recovery_reopens), HasSubstr("a saved block was replaced"));
 }
 
-TEST(RecoveryModel, FindsUploadsToDrainedHolders) {
-  EXPECT_THAT(first_broken_promise(OldRule::leaver_takes_uploads), HasSubstr("on drained holders alone"));
+TEST(RecoveryModel, FindsBlocksThatAreShutOutWithDrainedHolders) {
+  EXPECT_THAT(first_broken_promise(OldRule::forgotten_drain_shuts_out), HasSubstr("was shut out with its holders"));
+}
+
+TEST(RecoveryModel, KnownIssueABlockOnHoldersThatFewKnewIsDenied) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_broken_promise(OldRule::none_and_no_excuse), ""), "a saved block was denied");
 }
 
 }  // namespace

@@ -46,10 +46,37 @@ void put_back(const Directory& directory, const std::string& name, const wire::D
   if (!directory.datasets.contains(name)) plan_closing(directory, txn);
 }
 
+// It was deleted and then kept, and the catalog has forgotten both. Its name was free in between.
+bool has_given_up_name(const Directory& directory, const HolderSurvey& survey, DatasetId id) {
+  const auto is_news = [&](uint64_t deletion) { return is_forgotten(directory, deletion_of(id, deletion)); };
+  return survey.datasets.contains(id) && std::ranges::any_of(survey.datasets.at(id).overruled, is_news);
+}
+
+// Its blocks stay in the replicas, since the put comes first.
+void plan_renaming(const Directory& directory, const DatasetEntry& dataset, const std::string& name, Txn& txn) {
+  txn.puts.push_back({keys::kDatasets + name, dataset.record});
+  if (is_closed(directory, dataset)) plan_closing(directory, txn);
+  txn.deletes.push_back({keys::kDatasets + dataset.description.name});
+}
+
+Async<> free_name_for(Catalog& catalog, const Permit& permit, const HolderSurvey& survey,
+                      const wire::DatasetNote& note) {
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    const auto bearer = directory.datasets.find(note.name());
+    if (bearer == directory.datasets.end() || directory.find(note.id()) || has_deletion(directory, note.id())) return;
+    const DatasetEntry& former = *bearer->second;
+    const std::string stand_in = stand_in_name(note.name(), former.id);
+    if (!has_given_up_name(directory, survey, former.id) || directory.datasets.contains(stand_in)) return;
+    permit.require();
+    plan_renaming(directory, former, stand_in, txn);
+  };
+  if (catalog.directory().datasets.contains(note.name())) co_await catalog.edit(plan);
+}
+
 void warn_of_names(const Directory& directory, RecoveryReport& report) {
   for (const auto& [present, dataset] : directory.datasets) {
     const std::string name = present.substr(0, present.rfind('-'));
-    if (stand_in_name(name, dataset->id) != present) continue;
+    if (stand_in_name(name, dataset->id) != present || directory.hidden.contains(dataset->id)) continue;
     report.warnings.push_back(
         name == kUnknownName
             ? present + ": no holder has its description, so it has lost its name, origin, spacing and labels"
@@ -76,10 +103,7 @@ Async<> give_names_back(Context& context, Revocations& revocations, const Permit
       permit.require();
       const DatasetPtr dataset = directory.find(claim.second[0]);
       if (!dataset || directory.datasets.contains(name) || revocations.is_pending(subject_of_dataset(name))) return;
-      txn.puts.push_back({keys::kDatasets + name, dataset->record});
-      if (is_closed(directory, *dataset)) plan_closing(directory, txn);
-      txn.deletes.push_back(
-          {keys::kDatasets + dataset->description.name});  // After the put, so replicas keep its blocks.
+      plan_renaming(directory, *dataset, name, txn);
     };
     co_await context.catalog.edit(plan);
     const DatasetPtr renamed = context.catalog.directory().find(claim.second[0]);
@@ -96,8 +120,12 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
   const std::vector<wire::DatasetNote> notes = co_await missing_notes(context, survey, report);
   for (const wire::DatasetNote& note : notes) {
     const bool is_contested = std::ranges::any_of(notes, [&](const wire::DatasetNote& other) {
-      return &other != &note && other.name() == note.name() && !has_deletion(context.catalog.directory(), other.id());
+      const Directory& directory = context.catalog.directory();
+      const bool yields = has_deletion(directory, other.id()) || (has_given_up_name(directory, survey, other.id()) &&
+                                                                  !has_given_up_name(directory, survey, note.id()));
+      return &other != &note && other.name() == note.name() && !yields;
     });
+    co_await free_name_for(context.catalog, permit, survey, note);
     co_await revocations.settled(subject_of_dataset(note.name()));
     std::string name;
     const std::function plan = [&](const Directory& directory, Txn& txn) {

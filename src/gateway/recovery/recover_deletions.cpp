@@ -45,7 +45,9 @@ Async<> remove_hidden_without_blocks(Context& context, const Permit& permit, con
   bool has_more = !context.catalog.directory().hidden.empty();
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     has_more = false;
-    const auto is_heard = [&](HolderId id) { return answered.contains(id) || is_written_off(directory, id); };
+    const auto is_heard = [&](HolderId id) {
+      return answered.contains(id) || is_written_off(directory, id) || context.roster.find(id)->released;
+    };
     if (!std::ranges::all_of(holders_to_ask(directory), is_heard)) return;
     for (const auto& [id, deletion] : directory.hidden) {
       if (!directory.find(id) || !survey.datasets.contains(id) || !survey.datasets.at(id).timesteps.empty()) continue;

@@ -210,13 +210,18 @@ Async<> Recovery::make_passes(std::optional<Permit> asked) {
   if (!asked) co_return;
   asked_.reset();
   report_ = std::exchange(progress_, {});
+  std::erase_if(report_.absent_holders,
+                [this](const std::string& name) { return context_.catalog.directory().holders.at(name).drained(); });
   report_.failure = trouble_;
   report_.state = trouble_.empty() ? "done" : "failed";
   report_.awaited_holders = verdict().awaited;
   report_.awaits_list = verdict().setback == Setback::unlisted;
   for (const auto& [name, dataset] : context_.catalog.directory().datasets) {
-    if (context_.catalog.directory().hidden.contains(dataset->id)) continue;
-    if (is_sealed(context_.catalog.directory(), *dataset)) report_.sealed.push_back(name);
+    if (context_.catalog.directory().hidden.contains(dataset->id)) {
+      std::erase(report_.deleted, own_name(*dataset));
+    } else if (is_sealed(context_.catalog.directory(), *dataset)) {
+      report_.sealed.push_back(name);
+    }
   }
   warn_of_holders_kept_out(context_.catalog.directory(), report_);
   if (const std::string adoption = adoption_remark(context_); !adoption.empty()) report_.warnings.push_back(adoption);

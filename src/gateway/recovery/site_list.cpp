@@ -71,7 +71,10 @@ Async<> take_site_list(Context& context, SiteList site, Permit permit) {
   const std::function declare = [&](const Directory& directory, Txn& txn) {
     permit.require();
     if (directory.is_unadopted && !site.adopted.empty()) txn.deletes.push_back({keys::kUnadopted});
-    if (site.went_back && !awaits_holders(directory)) plan_loss(txn);
+    // An empty holder looks the same to a lost catalog's successor as to a new cluster, but the others may have data.
+    const auto is_known = [&](const std::string& name) { return directory.holders.contains(name); };
+    const bool may_be_emptied = was_never_used(directory) && !std::ranges::all_of(site.holders, is_known);
+    if ((site.went_back || may_be_emptied) && !awaits_holders(directory)) plan_loss(txn);
   };
   co_await edit_in_time(context.catalog, declare);
   if (site.holders.empty()) co_return;
@@ -124,12 +127,12 @@ std::string adoption_remark(const Context& context) {
 void warn_of_holders_kept_out(const Directory& directory, RecoveryReport& report) {
   std::vector<std::string> names;
   for (const auto& [name, holder] : directory.holders) {
-    if (is_kept_out(directory, holder.id()) && !holder.revoked()) names.push_back(name);
+    if (is_kept_out(directory, holder.id()) && !holder.revoked() && !holder.drained()) names.push_back(name);
   }
   if (names.empty()) return;
   report.warnings.push_back(
       fmt::format("these holders were not on the list, so they are kept out, with their blocks: {0}. Let them in with "
-                  "`dlvr recover --also {0}`, or shut each out for good with `dlvr keys revoke`",
+                  "`dlvr recover --hosts hosts.txt --also {0}`, or shut each out for good with `dlvr keys revoke`",
                   fmt::join(names, ",")));
 }
 

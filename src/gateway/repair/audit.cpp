@@ -27,7 +27,7 @@ Async<Audit> list_mismatches(Context& context, HolderId holder, const Digests& r
   const wire::Inventory totals = co_await context.roster.take_inventory(holder, request);
   co_await give_lacking_trees(context, holder, totals);
   const Directory& directory = context.catalog.directory();
-  Audit audit;
+  Audit audit{.run = HolderRun::of(totals)};
   std::map<TimestepKey, uint64_t> differences;
   for (const auto& [key, digests] : recorded) differences[key] = digests.at(holder);
   std::set<TimestepKey> held;

@@ -20,6 +20,7 @@
 namespace dlvr {
 
 struct Audit {
+  HolderRun run;  // In which it began.
   std::vector<Copy> lost, spare;
   std::map<TimestepKey, std::vector<BlockKey>> listed;  // Of the timesteps that do not match the record.
   wire::Stamp stamp;                                    // Of that listing.

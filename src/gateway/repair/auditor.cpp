@@ -31,7 +31,10 @@ Auditor::Auditor(Context& context, std::function<void()> on_findings)
   });
   context.node.fleet().on_liveness([this](const FleetMember&) { wake_.notify_all(); });
   context.node.router().on<wire::CopiesLost>(Role::holder, [this](const Incoming<wire::CopiesLost>& report) {
-    if (const FleetMember* member = context_.node.fleet().find(*report.from)) check_now(member->id);
+    const FleetMember* member = context_.node.fleet().find(*report.from);
+    if (!member) return;
+    context_.roster.note_losses(member->id, report.message.losses());
+    check_now(member->id);
     wake_.notify_all();
   });
   context.catalog.on_edition([this] {
@@ -60,6 +63,14 @@ uint32_t Auditor::holders_unchecked() const {
   return std::ranges::count_if(context_.roster.members(), [&](const auto& entry) {
     return !entry.second.has_failed() && !checked_.contains(entry.first);
   });
+}
+
+std::vector<uint32_t> Auditor::audited_runs() const {
+  std::vector<uint32_t> marks;
+  marks.reserve(checked_.size());
+  for (const auto& [holder, run] : checked_) marks.push_back(run.mark());
+  std::ranges::sort(marks);
+  return marks;
 }
 
 bool Auditor::is_in(uint64_t round, HolderId holder) const {
@@ -224,7 +235,7 @@ Async<> Auditor::replace_findings(uint64_t round, const std::map<HolderId, Audit
     const size_t known_losses = findings_.lost.on(holder).size();
     findings_.lost.assign(holder, audit.lost);
     findings_.spare.assign(holder, audit.spare);
-    if (due_.contains(holder)) checked_.insert(holder);  // Unless it has reported more meanwhile.
+    if (due_.contains(holder)) checked_[holder] = audit.run;  // Unless it has reported more meanwhile.
     if (audit.lost.size() <= known_losses) continue;
     spdlog::warn("holder {} has lost {} copies", context_.roster.find(holder)->link->name, audit.lost.size());
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/flat_set.hpp>
+#include <boost/container/flat_map.hpp>
 
 #include <map>
 #include <set>
@@ -22,6 +22,8 @@ class Auditor {
   // Those that are not down, and may have lost copies that the findings do not show yet.
   uint32_t holders_unchecked() const;
   bool has_checked(HolderId holder) const { return checked_.contains(holder); }
+  // The marks of the runs that the findings are about, ascending.
+  std::vector<uint32_t> audited_runs() const;
 
   // The job's target has these blocks now, and is their home.
   void note_copied(const CopyJob& job, std::span<const BlockId> blocks);
@@ -49,7 +51,7 @@ class Auditor {
   // The round of audits that each is in. A round lasts as long as its slowest holder, so one that connects leaves it.
   std::map<HolderId, uint64_t> checking_;
   uint64_t rounds_ = 0;
-  boost::container::flat_set<HolderId> checked_;
+  boost::container::flat_map<HolderId, HolderRun> checked_;
   RetryDelays<HolderId> failed_;  // Each try raises a fence, which holds up commits.
   Time quiet_until_;              // No audit begins before then.
   Time next_recheck_;

@@ -120,6 +120,7 @@ Async<> Director::take_turn() {
   RepairView now = view();
   now.failed = std::move(failed);
   const uint32_t unchecked = auditor_.holders_unchecked();
+  const std::vector<uint32_t> audited_runs = auditor_.audited_runs();
   const Revision recovered = context_.catalog.directory().recovered_revision;
   const auto make_plan = [&] {
     now.running = std::exchange(jobs, {}).running();
@@ -136,6 +137,7 @@ Async<> Director::take_turn() {
   progress_.note_left(plan.bytes_left, queue_.running().size(), Clock::now());
   record::Repair repair = report(plan);
   repair.set_holders_unchecked(unchecked);
+  repair.mutable_audited_runs()->Add(audited_runs.begin(), audited_runs.end());
   repair.set_recovered_revision(recovered);
   spawn(context_.node.loop(), publish(std::move(repair)));
 }

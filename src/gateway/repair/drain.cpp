@@ -46,9 +46,33 @@ const Replica& whole_replica(const Context& context) {
   throw Fault(FaultKind::unavailable, "catalog_changed", "the catalog has changed meanwhile");
 }
 
+// The timesteps of hidden datasets, each with the blocks that the holder has. None if it is down.
+Async<std::map<TimestepKey, std::vector<BlockKey>>> list_hidden(Context& context, HolderId holder) {
+  std::map<TimestepKey, std::vector<BlockKey>> listed;
+  const Directory& directory = context.catalog.directory();
+  if (directory.hidden.empty() || context.roster.find(holder)->has_failed()) co_return listed;
+  wire::TakeInventory request;
+  for (const BlockTable& block_table : whole_replica(context).all_block_tables()) {
+    if (!directory.hidden.contains(block_table.key().dataset)) continue;
+    listed[block_table.key()];
+    *request.add_list() = to_wire(block_table.key());
+  }
+  const wire::Inventory inventory = co_await context.roster.take_inventory(holder, request);
+  for (const BlockKey& key : from_wire(inventory.listed())) listed[key.of].push_back(key);
+  co_return listed;
+}
+
+// Without the hidden blocks that it lacks: their deletion may have left no copy, and then repair never moves them.
 Async<uint64_t> copies_on_record(Context& context, HolderId holder) {
+  const auto hidden = co_await list_hidden(context, holder);
   const std::vector<BlockTable> block_tables = whole_replica(context).all_block_tables();
-  const auto count = [&] { return count_holdings(block_tables)[holder].copies; };
+  const auto count = [&] {
+    uint64_t copies = count_holdings(block_tables)[holder].copies;
+    for (const BlockTable& table : block_tables) {
+      if (hidden.contains(table.key())) copies -= blocks_lacking(table, holder, hidden.at(table.key())).size();
+    }
+    return copies;
+  };
   co_return co_await run_on(context.workers, count);
 }
 
@@ -65,9 +89,10 @@ std::string obstacle(const Context& context) {
 
 // Its disk cannot be listed, so any block that is short of copies may have one there.
 Async<DrainProgress> check_absent(Context& context, const Roster::Member& member) {
-  if (!member.revoked && !member.has_failed_since(Clock::now() - kRestartTime))
+  const bool may_return = !member.revoked && !context.catalog.directory().holders.at(member.link->name).drained();
+  if (may_return && !member.has_failed_since(Clock::now() - kRestartTime))
     co_return DrainProgress{.remark = "it is down"};
-  if (!member.revoked && may_have_forgotten_blocks_of(context.catalog.directory(), member.id())) {
+  if (may_return && may_have_forgotten_blocks_of(context.catalog.directory(), member.id())) {
     throw Fault(FaultKind::conflict, "not_recovered",
                 fmt::format("{0} is down, and may have blocks that the catalog has forgotten: start it. If its disk is "
                             "gone for good, shut it out with `dlvr keys revoke {0}`",
@@ -418,7 +443,7 @@ Async<DrainProgress> advance_drain(Context& context, Revocations& revocations, s
   co_await context.catalog.load_all();
   const Roster::Member& member = draining_member(context, holder);
   const Revision checked = context.catalog.directory().last_change_of(keys::kHolders + holder);
-  DrainProgress progress{.done = context.catalog.directory().holders.at(holder).drained()};
+  DrainProgress progress{.done = member.revoked && context.catalog.directory().holders.at(holder).drained()};
   if (!progress.done) {
     const bool was_recovering = context.catalog.directory().recovering.has_value();
     progress = co_await check_copies(context, member);
@@ -430,25 +455,32 @@ Async<DrainProgress> advance_drain(Context& context, Revocations& revocations, s
   co_return progress;
 }
 
-Async<> end_drains_of_earlier_releases(Context& context, Revocations& revocations) {
+Async<> end_former_drains(Context& context, Revocations& revocations) {
   const Permit permit = Permit::of_cluster();
-  for (Duration rest = kTurn;;) {
+  std::pair<std::vector<std::string>, uint64_t> last_left;
+  Time due, stuck_since;
+  while (true) {
     co_await sleep_for(kTurn);
     if (!context.directs() || !context.has_reminded_catalog || context.catalog.directory().recovering) continue;
     std::vector<std::string> holders;
     for (const auto& [name, record] : context.catalog.directory().holders) {
       if (record.draining() && !record.emptying() && !record.revoked()) holders.push_back(name);
     }
+    if (holders == last_left.first && Clock::now() < due) continue;
+    uint64_t copies_left = 0;
     for (const std::string& holder : holders) {
       try {
-        if (!context.catalog.directory().holders.at(holder).emptying())
-          co_await advance_drain(context, revocations, holder, permit);
+        if (context.catalog.directory().holders.at(holder).emptying()) continue;
+        const DrainProgress progress = co_await advance_drain(context, revocations, holder, permit);
+        copies_left += progress.copies_left;
       } catch (const Fault& fault) {
         spdlog::debug("ending the drain of {}: {}", holder, fault.what());
       }
     }
     // Each check raises a fence, which holds up uploads, and a drain can be stuck for good.
-    if (!holders.empty()) co_await sleep_for(std::exchange(rest, std::min(2 * rest, kLongestRest)));
+    const std::pair left(holders, copies_left);
+    if (std::exchange(last_left, left) != left) stuck_since = Clock::now();
+    due = Clock::now() + std::min((Clock::now() - stuck_since) / 2, kLongestRest);
   }
 }
 

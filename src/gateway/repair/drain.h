@@ -15,8 +15,8 @@ void require_successors(const Context& context, const std::string& holder);
 // With `done`, the holder has been revoked.
 Async<DrainProgress> advance_drain(Context& context, Revocations& revocations, std::string holder, Permit permit);
 
-// Releases up to 0.3.0 said that a holder could be destroyed, and did not revoke it. The director does, on the same
-// evidence as for any other.
-Async<> end_drains_of_earlier_releases(Context& context, Revocations& revocations);
+// For the holders that the operator was told could be destroyed, and that are not revoked: the catalog has forgotten
+// that, or a release up to 0.3.0 drained them. The director revokes them, on the same evidence as any other.
+Async<> end_former_drains(Context& context, Revocations& revocations);
 
 }  // namespace dlvr

@@ -216,6 +216,7 @@ class StorageService::Parts {
   Async<Parcel<wire::Inventory>> inventory(Incoming<wire::TakeInventory> call) {
     Parcel<wire::Inventory> reply{take_inventory(store_, call.message)};
     reply.message.set_cache_bytes(node_.config().holder.cache_mb << 20);
+    reply.message.set_losses(losses_);
     co_return reply;
   }
 
@@ -279,7 +280,8 @@ class StorageService::Parts {
     });
     store_.listen([this](const StoreChange& change) {
       if (!change.damage || change.blocks_removed.empty()) return;
-      asio::post(node_.loop(), [this, notice = lost_notice(change.blocks_removed)] {
+      asio::post(node_.loop(), [this, notice = lost_notice(change.blocks_removed)]() mutable {
+        notice.set_losses(++losses_);
         for (const ConnectionPtr& gateway : gateways_) gateway->send(notice);
       });
     });
@@ -322,6 +324,7 @@ class StorageService::Parts {
   StorageWorkers workers_;
   Copier copier_;
   std::set<ConnectionPtr> gateways_;
+  uint64_t losses_ = 0;
   Passes passes_;
   Taker taker_;
   EvidenceService evidence_;

@@ -5,7 +5,12 @@ namespace dlvr {
 constexpr Duration kGatewayPatience = std::chrono::seconds(10);
 
 void WriterLists::learn(const wire::KeepLostTokens& list) {
-  for (const auto& [name, revocation] : list.revoked_holders()) endpoint_.revoke_holder(name);
+  for (const std::string& name : list.draining_again()) drained_.erase(name);
+  drained_.insert(list.drained().begin(), list.drained().end());
+  endpoint_.keep_out(drained_);
+  for (const auto& [name, revocation] : list.revoked_holders()) {
+    if (std::ranges::count(list.drained(), name) == 0) endpoint_.revoke_holder(name);
+  }
   for (const auto& [loader, grant] : loaders_) {
     if (is_void(grant)) loader->close();
   }

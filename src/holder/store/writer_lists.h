@@ -30,6 +30,7 @@ class WriterLists {
   Endpoint& endpoint_;
   bool was_told_ = false;
   std::set<uint64_t> lost_;
+  std::set<std::string> drained_;                        // Unlike other revoked holders, they can be let in again.
   std::map<ConnectionPtr, wire::StorageGrant> loaders_;  // With the last grant that each has shown.
   Signal told_;
 };

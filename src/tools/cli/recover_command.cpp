@@ -79,6 +79,18 @@ void print_names(const char* label, std::vector<std::string> names) {
   if (!names.empty()) fmt::print("{}: {}\n", label, fmt::join(names, ", "));
 }
 
+// A catalog that shows no loss puts nobody on record for being on the list.
+bool warn_of_strangers(std::set<std::string> listed, const ClusterStatus& status, RecoveryReport& report) {
+  for (const HolderStatus& holder : status.holders) listed.erase(holder.name);
+  if (listed.empty()) return false;
+  report.absent_holders.insert(report.absent_holders.end(), listed.begin(), listed.end());
+  report.warnings.push_back(
+      fmt::format("these holders are on your list, but have never joined this catalog, so it lacks any data that they "
+                  "have: {}. Start them and run this again, or take them off the list",
+                  fmt::join(listed, ", ")));
+  return true;
+}
+
 void recover(const RecoverOptions& options) {
   Client client(options.access.access());
   const std::set<std::string> holders = site_holders(options);
@@ -90,6 +102,7 @@ void recover(const RecoverOptions& options) {
   }
   if (report.state != "done") throw std::runtime_error(report.failure + ". Running this again carries on from here");
   const ClusterStatus status = nlohmann::json(client.call_json("GET", "/v1/status"));
+  const bool has_strangers = warn_of_strangers(holders, status, report);
   fmt::print("{} holders are listed, and the catalog has {} blocks in {} datasets\n", report.holders, status.blocks,
              status.datasets);
   print_names("put back", report.datasets);
@@ -102,8 +115,8 @@ void recover(const RecoverOptions& options) {
   print_names("no answer from", report.absent_holders);
   for (const std::string& warning : report.warnings) fmt::print("warning: {}\n", warning);
   const bool is_over = report.recovering_remark.empty();
-  fmt::print("{}\n", is_over ? "the catalog has all that those holders have, and has recovered"
-                             : "the catalog is still recovering: " + report.recovering_remark);
+  if (!is_over) fmt::print("the catalog is still recovering: {}\n", report.recovering_remark);
+  if (is_over && !has_strangers) fmt::print("the catalog has all that those holders have, and has recovered\n");
   if (!report.warnings.empty() || !is_over) throw CLI::RuntimeError(kExitWithWarnings);
 }
 
