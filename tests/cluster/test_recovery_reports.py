@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import shutil
 
+import pytest
+
 from catalog_records import lose_catalog
 from harness import StartCluster, wait_for
 from test_forgetful_catalog import only_these_run, restore
@@ -54,8 +56,9 @@ def test_a_holder_that_was_refused_as_foreign_is_named_for_adoption(start_cluste
     wait_for(lambda: "`dlvr recover --adopt h2`" in cluster.run("recover", check=False).stdout, "the advice")
 
 
+@pytest.mark.parametrize("is_kept_first", [False, True])
 def test_a_hidden_dataset_is_not_called_deleted_and_its_lost_blocks_hold_up_no_drain(
-    start_cluster: StartCluster,
+    start_cluster: StartCluster, is_kept_first: bool
 ) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=4)
     noise = Noise(cluster, side=2)
@@ -67,9 +70,12 @@ def test_a_hidden_dataset_is_not_called_deleted_and_its_lost_blocks_hold_up_no_d
     delete_without(cluster, cluster.holders[3:])
     restore(cluster, cluster.holders)
     assert "deleted again" not in cluster.run("recover").stdout and hidden_names(cluster) == ["noise"]
+    if is_kept_first:
+        cluster.run("hidden keep", "noise")
     assert cluster.call("PUT", "/v1/holders/h0/drain").status == 200
     wait_for(lambda: cluster.call("POST", "/v1/holders/h0/drain/check").json().get("done"), "the drain")
-    cluster.run("hidden keep", "noise")
+    if not is_kept_first:
+        cluster.run("hidden keep", "noise")
     noise.assert_reads_back([0])
 
 

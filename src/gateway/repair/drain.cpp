@@ -46,14 +46,19 @@ const Replica& whole_replica(const Context& context) {
   throw Fault(FaultKind::unavailable, "catalog_changed", "the catalog has changed meanwhile");
 }
 
-// The timesteps of hidden datasets, each with the blocks that the holder has. None if it is down.
-Async<std::map<TimestepKey, std::vector<BlockKey>>> list_hidden(Context& context, HolderId holder) {
+// The timesteps of hidden and kept datasets, each with the blocks that the holder has. None if it is down, or repair
+// may yet move some.
+Async<std::map<TimestepKey, std::vector<BlockKey>>> list_half_deleted(Context& context, HolderId holder) {
   std::map<TimestepKey, std::vector<BlockKey>> listed;
   const Directory& directory = context.catalog.directory();
-  if (directory.hidden.empty() || context.roster.find(holder)->has_failed()) co_return listed;
+  if ((directory.hidden.empty() && directory.kept.empty()) || context.roster.find(holder)->has_failed())
+    co_return listed;
+  const RepairStatus repair = co_await repair_status(context);
+  if (!repair.current || repair.copies_to_make + repair.copies_stuck > 0) co_return listed;
   wire::TakeInventory request;
   for (const BlockTable& block_table : whole_replica(context).all_block_tables()) {
-    if (!directory.hidden.contains(block_table.key().dataset)) continue;
+    const DatasetId dataset = block_table.key().dataset;
+    if (!directory.hidden.contains(dataset) && !directory.kept.contains(dataset)) continue;
     listed[block_table.key()];
     *request.add_list() = to_wire(block_table.key());
   }
@@ -62,14 +67,14 @@ Async<std::map<TimestepKey, std::vector<BlockKey>>> list_hidden(Context& context
   co_return listed;
 }
 
-// Without the hidden blocks that it lacks: their deletion may have left no copy, and then repair never moves them.
+// Without the blocks of those that it lacks: their deletion may have left no copy, and then repair never moves them.
 Async<uint64_t> copies_on_record(Context& context, HolderId holder) {
-  const auto hidden = co_await list_hidden(context, holder);
+  const auto listed = co_await list_half_deleted(context, holder);
   const std::vector<BlockTable> block_tables = whole_replica(context).all_block_tables();
   const auto count = [&] {
     uint64_t copies = count_holdings(block_tables)[holder].copies;
     for (const BlockTable& table : block_tables) {
-      if (hidden.contains(table.key())) copies -= blocks_lacking(table, holder, hidden.at(table.key())).size();
+      if (listed.contains(table.key())) copies -= blocks_lacking(table, holder, listed.at(table.key())).size();
     }
     return copies;
   };
