@@ -64,3 +64,16 @@ I kept the rule that a voxel has data if its centre has. With an odd number of v
 
 A model other than the author checked the four tests that now compare means. Their tolerances were set after measuring, and one test had moved to a smaller box, inside the mesh.
 Its former box is tested again. There the voxels are wider than the finest cells, and the mean error is 1.6% of the local jump, so that case allows 2% and not 1%.
+
+## The bound on the mean error
+
+Those tolerances can be derived. A ring is w = 1/2 of a voxel wide, and has one value. If a jump of 1 lies at a in a ring, and a voxel's face at b, the two voxels each err by min(a, b)·(1 − max(a, b)/w).
+That is at most w/4 = 1/8, and w/12 on average. A face lies in a given ring with the chance w, so a jump costs 2·w·w/12 = 1/24 in all. `test_spherical.py` checks both numbers against exact means. Jumps in θ and φ cost a sixth as much or less.
+
+| cells | derived, as a share of the mean span | measured, three seeds at each size |
+|---|---|---|
+| Shells that are several voxels thick. Each jump is in the spans of three voxels. | 1/72, or 1.4% | 1.1% to 1.6% |
+| Random values on shells of about a voxel. The mean jump is 1/3, and four values span 0.6. | 2.3% | 1.6% to 3.3% |
+| Such shells, with random values along the angles too. The span is then about 0.93. | 1.5% | 1.5% |
+
+So the first tolerance of 0.5% was under what the method gives. The present 1% holds where about half of the jumps are angular, and 2% is a third over the last row.

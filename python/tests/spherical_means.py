@@ -14,7 +14,11 @@ def values_at(places, edges, cells):
 
 
 def check_means(volume, true_values, mean_error=0.01):
-    """`true_values` takes the r, theta and phi of some places."""
+    """`true_values` takes the r, theta and phi of some places.
+
+    A jump across the rings costs a 24th of itself on average, and shows in the spans of three voxels. So the mean error
+    is 1/72 of the mean span if all jumps are radial and far apart, and 1.5% for random cells of about a voxel.
+    """
     found = volume.read(tuple(map(slice, volume.shape)))
     corners = (np.indices(np.add(found.shape, 2))[::-1].T - 1) * volume.spacing + volume.origin  # With a rim.
 

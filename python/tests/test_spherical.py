@@ -9,6 +9,7 @@ from test_volume import whole
 from test_yt import in_pieces
 
 from dlvr import BadVolume, from_spherical, from_yt
+from dlvr.readers.pasting import overlaps
 
 R, PHI = np.geomspace(0.01, 10, 49), np.linspace(0, 2 * np.pi, 13)
 THETA = np.pi / 2 + np.array([-np.pi / 2, -1, -0.4, -0.1, -0.02, -0.004, 0, 0.004, 0.02, 0.1, 0.4, 1, np.pi / 2])
@@ -111,6 +112,17 @@ def test_points_may_lie_on_the_centre_the_poles_and_both_sides_of_the_seam():
     assert np.nansum(whole(volume)) * np.prod(volume.spacing) == pytest.approx(
         4 / 3 * np.pi * (0.95 * 19 / 18) ** 3, rel=0.01
     )
+
+
+def test_rings_misplace_a_24th_of_a_jump_on_average_and_an_eighth_at_most():
+    """The bounds of check_means() follow from these. See journal/small-spherical-cells.md."""
+    r, errors = 990 + np.r_[0, 12 + 4.05 * np.arange(10), 70], []
+    values, angles = np.arange(11.0) % 2, {"theta": np.pi / 2 + np.r_[-0.01, 0.01], "phi": np.r_[-0.01, 0.01]}
+    for low in 1000 + (np.arange(20) + 0.5) / 20:
+        box = {"low": (low, -0.5, -0.5), "high": (low + 44, 0.5, 0.5), "side": 44}
+        found = whole(from_spherical(values[:, None, None], r=r, **angles, axes="xyz", **box))
+        errors.append(abs(found - overlaps(low + np.arange(45), r) @ values))
+    assert np.sum(errors) / 200 == pytest.approx(1 / 24, rel=0.05) and np.max(errors) <= 1 / 8
 
 
 def test_a_voxel_is_the_same_in_every_piece():
