@@ -9,3 +9,5 @@
 **Fix.** Every file of an output is checked, by `ingest` and by `from_yt` (`readers/finished.py`). The newest output waits for the next if it is in HDF5 and has a stretch of zeros. See [whole-outputs](../whole-outputs.md).
 
 **Test.** `test_an_unfinished_output_is_refused_on_every_route` and `test_following_waits_out_a_pause`.
+
+**What the fix broke.** The 5 of `.hdf5` passed for an output's number, so in a folder `run5` each output owned all the others. A tester found it: `test_an_output_is_not_its_neighbours`.

@@ -25,11 +25,13 @@ def in_folder(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
 
 
-def cube_with(step):
+def cube_with(step, card="COMMENT"):
     cube = fits.PrimaryHDU(np.ones((4, 4, 4), "f4"))
     cube.header.update({f"CDELT{n}": 123456789.25 for n in (1, 2, 3)})
+    cube.header["SPARE"] = 1
     cube.writeto("a.fits")
-    Path("a.fits").write_bytes(Path("a.fits").read_bytes().replace(b"123456789.25", step.rjust(12)))
+    text = Path("a.fits").read_bytes().replace(b"123456789.25".rjust(20).ljust(30), step.ljust(30))
+    Path("a.fits").write_bytes(text.replace(cube.header.cards["SPARE"].image.encode(), card.ljust(80).encode()))
     return "a.fits"
 
 
@@ -37,9 +39,14 @@ def test_an_exponent_of_fits_may_have_a_d():
     assert list(open_volume(cube_with(b"3.086D+18")).spacing) == [3.086e18] * 3
 
 
+@pytest.mark.parametrize("card", ["OBSERVER= John Doe", "DATAMAX = NAN", "CDELT4  ="])
+def test_other_cards_may_be_sloppy_and_a_step_keeps_every_digit(card):
+    assert list(open_volume(cube_with(b"3.0856775814913673E+18", card)).spacing) == [3.0856775814913673e18] * 3
+
+
 @pytest.mark.parametrize("step", [b"'5.0'", b"2500,5", b"NaN"])
 def test_a_step_of_fits_that_is_no_number_is_refused(step):
-    with pytest.raises(BadVolume, match="CDELT1 is not a number"):
+    with pytest.raises(BadVolume, match="CDELT1 is malformed"):
         open_volume(cube_with(step))
 
 

@@ -147,3 +147,19 @@ def test_a_surface_has_no_cracks_between_tiers(cluster, block, tiers, side):
         client.upload(name, dlvr.from_leaves(tree, values), progress=False)
         assert np.asarray(client.render(request).image)[..., 3].min() == 255
     draw_and_verify(cluster, request)
+
+
+@pytest.mark.parametrize("kind", ["planes", "box"])
+def test_a_cut_on_a_face_between_tiers_adds_no_surface(cluster, kind):
+    tree = dlvr.Tree((32, 32, 32), 16, lambda tier, places: (tier < 1) & (places[:, 1] == 1))
+
+    def values(leaf: int) -> np.ndarray:
+        return sum(slope * along for slope, along in zip((0.1, 1, 0.05), tree.centres(leaf), strict=True))
+
+    with dlvr.Client.local(cluster.dir) as client:
+        client.upload(kind, dlvr.from_leaves(tree, values, spacing=(0.1,) * 3, origin=(0.3,) * 3), progress=False)
+    low = [0, 0.3 + 16 * 0.1, 0]
+    cut = {"planes": [{"point": low, "normal": [0, 1, 0]}], "box": {"min": low, "max": [3, 9, 9]}}[kind]
+    camera = {"position": [2.1, -9, 2.3], "target": [1.9] * 3, "up": [0, 0, 1], "fov_deg": 20}
+    request = {"dataset": kind, "width": 120, "limit_ms": 60_000, "full_detail": True, "camera": camera}
+    draw_and_verify(cluster, request | {"surfaces": 18.2, "transfer": {"range": [0, 40]}, "cut": {kind: cut}})

@@ -107,15 +107,30 @@ def _is_time(header: Any, n: int) -> bool:
 
 
 def _renumbered(header: Any, order: list[int]) -> Any:
-    """With the axes that `order` lists as 1, 2, 3 and so on. Its cards are new: WCS misreads exponents with D."""
-    new = {str(old): str(n) for n, old in enumerate(order, 1)}
-    cards = []
-    for key, value in header.items():
-        if found := _OF_AXES.fullmatch(key):
-            name, first, second = found.groups()
-            second = new.get(second, second) if name in ("PC", "CD") else second
-            cards.append((name + new.get(first, first) + (f"_{second}" if second else ""), value))
-    return type(header)([("NAXIS", len(order)), *cards])
+    """With the axes that `order` lists as 1, 2, 3 and so on, and no card that is not of those."""
+    from astropy.io.fits import Card
+
+    new, cards = {str(old): str(n) for n, old in enumerate(order, 1)}, [Card("NAXIS", len(order))]
+    for found in filter(None, map(_OF_AXES.fullmatch, header)):
+        name, first, second = found.groups()
+        if len(first) == 1 and first not in new:
+            continue
+        second = new.get(second, second) if name in ("PC", "CD") else second
+        key, value = name + new.get(first, first) + (f"_{second}" if second else ""), _axis_value(header, found[0])
+        # WCS misreads an exponent with D, and astropy would write only some of a number's digits.
+        cards.append(Card.fromstring(f"{key:8}= {value:.17E}") if isinstance(value, float) else Card(key, value))
+    return type(header)(cards)
+
+
+def _axis_value(header: Any, key: str) -> Any:
+    """WCS would take 1 or 0 for a number that is none."""
+    from astropy.io.fits import VerifyError
+
+    with contextlib.suppress(VerifyError):
+        value = header[key]
+        if not _NUMBERS_OF_AXES.fullmatch(key) or (isinstance(value, int | float) and math.isfinite(value)):
+            return value
+    raise BadVolume(f"its card {key} is malformed, or is not a number. Correct it, or remove it.")
 
 
 def _place(found: Described, header: Any) -> None:
@@ -236,17 +251,10 @@ def _group_of(name: str, number: int, earlier: list[str]) -> str:
 
 
 def _whole_header(hdu: Any, primary: Any) -> Any:
-    """With what it inherits. Raises BadVolume for an axis's number that is none, which WCS would take for 1."""
-    from astropy.io.fits import VerifyError
-
+    """With what it inherits."""
     header = hdu.header.copy()
     if header.get("INHERIT") is True:
         header.extend([card for card in primary.header.cards if _INHERITED.fullmatch(card.keyword)], unique=True)
-    for key in filter(_NUMBERS_OF_AXES.fullmatch, list(header)):
-        with contextlib.suppress(VerifyError):
-            if isinstance(header[key], int | float) and math.isfinite(header[key]):
-                continue
-        raise BadVolume(f"its card {key} is not a number. Correct it, or remove it.")
     return header
 
 

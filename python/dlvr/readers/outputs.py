@@ -17,6 +17,7 @@ Stamp = list[tuple[str, int, int]]
 
 _WILDCARD = re.compile(r"[*?[]")
 _NUMBER = re.compile(r"(\d+)")
+_NAME_OF_HDF5 = re.compile(r"hdf5|(?<![a-z])h5", re.IGNORECASE)
 _FOR_VIEWERS = re.compile(r".*\.(xdmf|xmf)")
 _SET_ASIDE = re.compile(r"(.*)\.(temp|old\.\d+)")  # AMReX's names for an output that it is writing, or has replaced.
 
@@ -75,7 +76,7 @@ def _counter_of(parts: Sequence[str], others: Iterable[Sequence[str]]) -> list[i
     if alike:
         places = [n for n in in_name if any(other[n] != parts[n] for other in alike)]
     else:
-        is_last = {len(parts) - 2} if not parts[-1] and not "".join(parts).endswith((".h5", ".hdf5")) else set()
+        is_last = {len(parts) - 2} if not parts[-1] and not _NAME_OF_HDF5.search("".join(parts)[-5:]) else set()
         places = [n for n in in_name if n in is_last or re.fullmatch(r"0\d+", parts[n])]
     if in_name and len(places) != 1:
         raise BadVolume(
@@ -102,6 +103,10 @@ def later_ones(path: str, earlier: Sequence[str]) -> list[str]:
     return [match[0] for match in matches if len(set(match.groups())) == 1 and int(match[1]) >= int(parts[places[0]])]
 
 
+def _numbers_in(path: Path) -> list[str]:
+    return _NUMBER.findall(_NAME_OF_HDF5.sub("", path.name))
+
+
 def files_of(output: Any) -> list[Path]:
     """Those that its name leads to. Enzo and RAMSES fill the folder around the file that is named."""
     if isinstance(output, str):
@@ -110,8 +115,10 @@ def files_of(output: Any) -> list[Path]:
         return []
     if path.is_dir():
         return sorted(file for file in path.rglob("*") if file.is_file())
-    ours, folders = (_NUMBER.findall(it.name)[-1:] for it in (path, path.absolute().parent))
-    return sorted(path.parent.glob(f"*{ours[0]}*")) if ours and ours == folders else [path]
+    ours, folders = _numbers_in(path)[-1:], _numbers_in(path.absolute().parent)[-1:]
+    if not ours or ours != folders:
+        return [path]
+    return sorted(file for file in path.parent.iterdir() if ours[0] in _numbers_in(file))
 
 
 def stamp_of_files(files: Iterable[Path]) -> Stamp:

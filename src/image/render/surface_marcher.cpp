@@ -55,7 +55,7 @@ class SurfaceMarcher::Tracer {
         add_face(ray, span.from, *kept.entered_by, light);
       }
       Span searched{span};
-      if (box_.tier_faces.bits) {
+      if (box_.tier_faces.bits && kept.to - span.from > RayCutter::kSliver) {
         if (!is_at_face(span.from)) searched.first = sampler_.voxel_at_tier_face(ray, span.from, /*leaves=*/false);
         if (kept.to - span.to > RayCutter::kSliver)
           searched.last = sampler_.voxel_at_tier_face(ray, span.to, /*leaves=*/true);

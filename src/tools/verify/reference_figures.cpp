@@ -95,7 +95,7 @@ std::vector<Crossing> Reference::after_cut(std::span<const Ray> rays, const std:
       const bool is_passed_over = view_.surfaces && leave - kept.enter.t <= kShortestStretch;
       if (!(enter < leave) || !kept.counts() || is_passed_over) continue;
       found.push_back({block.block, block.part, block.tier, enter, leave});
-      found.back().comes_from_a_block = enter - kept.enter.t > kShortestStretch;
+      found.back().comes_from_a_block = std::min(enter - kept.enter.t, kept.leave.t - enter) > kShortestStretch;
       found.back().goes_on = kept.leave.t - leave > kShortestStretch;
       if (!std::exchange(was_entered[n], true)) found.back().face = kept.enter.normal;
     }
