@@ -9,7 +9,7 @@ namespace dlvr {
 std::map<HolderId, Holding> count_holdings(std::span<const BlockTable> block_tables) {
   std::vector<Holding> by_id(UINT16_MAX + 1);
   for (const BlockTable& block_table : block_tables) {
-    const uint64_t bytes = block_bytes(block_table.packed_tree());
+    const uint64_t bytes = block_bytes(block_table.packed_tree().finest_geometry());
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
       for (const HolderId home : replicas) {
@@ -75,8 +75,6 @@ CopyStanding standing_of(const BlockTable* block_table, HolderId holder, const B
   if (block_table->fingerprints()[key.block] != key.fingerprint) return CopyStanding::other_content;
   return is_home(block_table->replicas()[key.block], holder) ? CopyStanding::recorded : CopyStanding::spare;
 }
-
-uint64_t block_bytes(const PackedTree& tree) { return block_bytes(BlockTree(tree.finest_geometry())); }
 
 uint64_t block_bytes(const BlockTree& tree) {
   const Geometry geometry = tree.geometry(tree.finest_tier());

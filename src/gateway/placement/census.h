@@ -42,6 +42,5 @@ CopyStanding standing_of(const BlockTable* block_table, HolderId holder, const B
 
 // The stored size of the largest block.
 uint64_t block_bytes(const BlockTree& tree);
-uint64_t block_bytes(const PackedTree& tree);
 
 }  // namespace dlvr

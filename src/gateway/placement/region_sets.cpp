@@ -40,7 +40,7 @@ RegionCopies parse_region_copies(const std::string& text, int64_t part_copies) {
 }
 
 uint64_t timestep_bytes(const PackedTree& tree) {
-  if (!tree.is_uniform()) return tree.leaf_count() * block_bytes(tree);
+  if (!tree.is_uniform()) return tree.leaf_count() * block_bytes(tree.finest_geometry());
   const Geometry& geometry = tree.geometry();
   uint64_t bytes = 0;
   for (Level level = 0; level < kLevels; ++level) {
