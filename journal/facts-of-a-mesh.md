@@ -18,6 +18,7 @@ Where a file has the fact and yt misreads it, `yt_corrections.py` sets it betwee
 | Which fields need gamma or mu? | yt's field detector runs on a dataset that notes which attributes are read. | A list of names misses users' own fields, and `pressure` needs gamma only if it is not stored. |
 | Which fields need the scales? | Those whose functions refer to one of yt's physical constants. | Running the detector with two sets of scales would be exact, but it draws random numbers and makes its own cell sizes. |
 | What if the boundaries are unknown? | A warning, open faces, and a refusal of the fields whose values would depend on them. | Refusing the load would stop every plain load of Athena++, for a fact that pictures and sums over the box never use. A third state in the catalog, with which a sphere across a face is refused, needs a new format. |
+| What of a Gadget snapshot without units? | Named by its path, it keeps code units. Opened by the user, it keeps the usual units that `yt.load` gave it, with a warning. That is still a presumption, and a known issue. | Code units for both was built first. But particles load only through `from_yt`, and programs that open a snapshot and compare the integral with grams then broke, a tester's check of smoothed masses among them. |
 | What is a count? | A field without units that has the name of an amount, or only whole numbers. The loader asks. | Asking for every field without units would stop all mass fractions, and every field that yt does not know. |
 
 ## What went wrong

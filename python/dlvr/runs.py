@@ -256,7 +256,9 @@ class _Run:
 
 
 def _in_order_of_time(headers: Sequence[Header], outputs: Sequence[Any]) -> tuple[list[Header], list[Any]]:
-    order = np.argsort([header.time for header in headers], kind="stable")
+    if undated := [header.name for header in headers if header.time is None]:
+        raise BadVolume(f"{undated[0]} does not state its time. Give --times (times=).")
+    order = np.argsort(np.array([header.time for header in headers]), kind="stable")
     for earlier, later in itertools.pairwise(headers[n] for n in order):
         if earlier.time == later.time:
             raise BadVolume(f"{earlier.name} and {later.name} both state the time {later.time:g}. Leave one out.")

@@ -52,13 +52,14 @@ def amrvac(path, density, ghosts=0):
     return str(path)
 
 
-def gadget(path, **parameters):
+def gadget(path, header=(), **parameters):
     """64 particles of mass 1 in a box of side 4."""
     counts = np.int32([0, 64, 0, 0, 0, 0])
     with h5py.File(path, "w") as file:
-        header = file.create_group("Header").attrs
-        header.update(NumPart_ThisFile=counts, NumPart_Total=counts, MassTable=np.zeros(6), NumFilesPerSnapshot=1)
-        header.update(BoxSize=4.0, Time=3.0, Redshift=0.0, Omega0=0.0, OmegaLambda=0.0, HubbleParam=1.0)
+        own = file.create_group("Header").attrs
+        own.update(NumPart_ThisFile=counts, NumPart_Total=counts, MassTable=np.zeros(6), NumFilesPerSnapshot=1)
+        own.update(BoxSize=4.0, Time=3.0, Redshift=0.0, Omega0=0.0, OmegaLambda=0.0, HubbleParam=1.0)
+        own.update(header)
         file.create_group("Parameters").attrs.update(parameters)
         file["PartType1/Coordinates"] = np.indices((4, 4, 4)).reshape(3, -1).T + 0.5
         file["PartType1/Masses"], file["PartType1/ParticleIDs"] = np.ones(64), np.arange(64)

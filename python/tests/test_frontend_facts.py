@@ -10,6 +10,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 import pytest
+import xarray
 import yt
 from astropy.io import fits
 from code_outputs import amrvac, chombo, enzo, gadget, gamer, parthenon
@@ -179,8 +180,63 @@ def test_gadgets_units_are_read_if_it_has_saved_them(tmp_path, opened):
     stated = {"UnitLength_in_cm": 100.0, "UnitMass_in_g": 5.0, "UnitVelocity_in_cm_per_s": 10.0}
     volume = from_yt(opened(gadget(tmp_path / "a.hdf5", **stated)), ("deposit", "PartType1_density"), 2)
     assert (units(volume), [integral(volume), volume.time]) == (("cm", "s", "g/cm**3"), pytest.approx([320, 30]))
-    volume = from_yt(opened(gadget(tmp_path / "b.hdf5")), ("deposit", "PartType1_density"), 2)
+    volume = from_yt(gadget(tmp_path / "b.hdf5"), ("deposit", "PartType1_density"), 2)
     assert (units(volume), [integral(volume), volume.time]) == (CODE_UNITS, pytest.approx([64, 3]))
+
+
+def test_a_snapshot_without_units_that_the_user_has_opened_warns_and_takes_others(tmp_path):
+    run, field = yt.load(gadget(tmp_path / "a.hdf5")), ("deposit", "PartType1_density")
+    with pytest.warns(UserWarning, match="does not state its units"):
+        from_yt(run, field, 2)
+    assert integral(from_yt(run, field, 2, code_units="cm,5*g,s")) == pytest.approx(320)
+
+
+@pytest.mark.xfail(strict=True, reason="it keeps the units that yt.load has given it, which are Gadget's usual ones")
+@pytest.mark.filterwarnings("ignore:the snapshot does not state its units")
+def test_a_snapshot_without_units_that_the_user_has_opened_keeps_code_units(tmp_path):
+    assert units(from_yt(yt.load(gadget(tmp_path / "a.hdf5")), ("deposit", "PartType1_density"), 2)) == CODE_UNITS
+
+
+def test_gadget_expands_only_if_its_time_is_the_expansion_factor(tmp_path, opened):
+    stated = {"UnitLength_in_cm": 1.0, "UnitMass_in_g": 1.0, "UnitVelocity_in_cm_per_s": 1.0}
+    field = "deposit", "PartType1_density"
+    still = gadget(tmp_path / "a.hdf5", {"Omega0": 0.3, "OmegaLambda": 0.7, "HubbleParam": 0.7}, **stated)
+    volume = from_yt(opened(still), field, 2)
+    assert (volume.time, volume.spacing, volume.source.periodic) == (pytest.approx(3), [1] * 3, "")
+    volume = from_yt(
+        opened(gadget(tmp_path / "b.hdf5", {"Omega0": 1.0, "Time": 0.25, "Redshift": 3.0}, **stated)), field, 2
+    )
+    assert [volume.time, *volume.spacing] == pytest.approx([3.0857e17 / 12, *[0.25] * 3], rel=1e-3)
+
+
+def test_an_output_without_a_time_is_not_put_at_0(tmp_path):
+    with h5py.File(path := chombo(tmp_path / "a.hdf5", (8, 8), 1), "r+") as file:
+        del file.attrs["time"]
+    assert from_yt(path, "rho").time is None
+
+
+def test_a_grid_that_may_be_a_cylinder_needs_its_geometry(tmp_path):
+    def vtk(name, corner):
+        header = "# vtk DataFile Version 3.0\nCONSERVED vars at time= 3, level= 0, domain= 0\nBINARY\n"
+        header += f"DATASET STRUCTURED_POINTS\nDIMENSIONS 9 9 9\nORIGIN {corner} 0 0\nSPACING 0.25 0.25 0.25\n"
+        header += "CELL_DATA 512\nSCALARS density float\nLOOKUP_TABLE default\n"
+        (tmp_path / name).write_bytes(header.encode() + np.ones(512, ">f4").tobytes() + b"\n")
+        return str(tmp_path / name)
+
+    assert integral(from_yt(vtk("a.0001.vtk", 0), DENSITY)) == pytest.approx(8)
+    for path in vtk("b.0001.vtk", 1), enzo(tmp_path / "data0001", Coordinate=2):
+        with pytest.raises(BadVolume, match="--geometry"):
+            from_yt(path, DENSITY)
+    assert integral(from_yt(vtk("b.0001.vtk", 1), DENSITY, geometry="cartesian")) == pytest.approx(8)
+    assert Loaded(vtk("b.0001.vtk", 1), geometry="polar").integral() == pytest.approx(16, rel=0.01)
+
+
+def test_cm1_is_sent_to_the_reader_that_places_its_cells(tmp_path):
+    centres = {axis: (axis, np.arange(8) + 0.5, {"units": "km"}) for axis in ("xh", "yh", "zh")}
+    run = xarray.Dataset({"dbz": (("time", "zh", "yh", "xh"), CUBE[None], {"units": "K"})}, centres | {"time": [3.0]})
+    run.assign_attrs(cm1_lofs_version=1.0, uniform_mesh=1).to_netcdf(path := tmp_path / "a.nc")
+    with pytest.raises(BadVolume, match="open_volume"):
+        from_yt(path, "dbz")
 
 
 def test_a_box_that_the_user_chose_outlasts_a_correction(tmp_path):

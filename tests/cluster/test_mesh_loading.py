@@ -8,6 +8,7 @@ import subprocess
 import h5py
 import numpy as np
 import pytest
+from code_outputs import chombo
 from plotfiles import Blocks, around, athdf, plotfile
 from random_trees import random_leaves, random_tree
 
@@ -110,6 +111,14 @@ def test_the_command_takes_the_facts_that_a_file_lacks(cluster, client, tmp_path
     assert run(f"open-{route}", "--periodic", "none", plain)[0] == 0 and "periodic" not in client.dataset(
         f"open-{route}"
     )
+
+
+def test_outputs_without_times_take_the_users(client, tmp_path):
+    with h5py.File(path := chombo(tmp_path / "a.hdf5", (16, 16), 1), "r+") as file:
+        del file.attrs["time"]
+    with pytest.raises(dlvr.BadVolume, match="does not state its time"):
+        client.ingest("undated", path, "rho", periodic="")
+    assert client.ingest("undated", path, "rho", periodic="", times=[5])[0]["times"] == [5]
 
 
 def test_the_program_recognises_a_mesh_by_itself(cluster, client, tmp_path):

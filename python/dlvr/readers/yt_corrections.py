@@ -79,6 +79,13 @@ def of_nyx(dataset: Any) -> dict[str, Any]:
     return of_plotfile(dataset) | scales | {"field_units": units}
 
 
+def of_netcdf(dataset: Any) -> dict[str, Any]:
+    raise BadVolume(
+        "yt takes its outermost cells' centres for the box's faces, and all cells for equal. Load it as a plain NetCDF "
+        "file: leave out --refined, or call dlvr.open_volume."
+    )
+
+
 def of_cholla(dataset: Any) -> dict[str, Any]:
     """yt 4.1 takes the box's size for its high corner."""
     right = np.add(dataset.parameters["bounds"], dataset.parameters["domain"], dtype=float)
@@ -90,6 +97,28 @@ def has_default_units(gadget: Any) -> bool:
 
 
 def of_gadget(dataset: Any) -> dict[str, Any]:
+    return _gadget_units(dataset) | _gadget_expansion(dataset)
+
+
+def _gadget_expansion(dataset: Any) -> dict[str, Any]:
+    """yt goes by OmegaLambda, which any run may set. Only a cosmological run's Time is its expansion factor."""
+    from yt.utilities.cosmology import Cosmology
+
+    header = dataset.parameters
+    redshift, matter = header.get("Redshift", 0), header.get("Omega0", 0)
+    seems_to = np.isclose(header["Time"] * (1 + redshift), 1, 1e-4) and (redshift or dataset.cosmological_simulation)
+    if bool(expands := header.get("ComovingIntegrationOn", seems_to)) == bool(dataset.cosmological_simulation):
+        return {}
+    if not expands:
+        still = {"cosmological_simulation": 0, "current_redshift": 0.0, "hubble_constant": 1.0}
+        return still | {"current_time": header["Time"]}
+    cosmology = {"hubble_constant": header["HubbleParam"], "omega_matter": header.get("Omega_Matter", matter)}
+    cosmology["omega_lambda"] = header.get("Omega_Lambda", header.get("OmegaLambda", 0))
+    age = Cosmology(**cosmology).lookback_time(redshift, 1e6)
+    return cosmology | {"cosmological_simulation": 1, "current_redshift": redshift, "current_time": age}
+
+
+def _gadget_units(dataset: Any) -> dict[str, Any]:
     """Gadget 4 and GIZMO save their units, which yt reads only for Arepo. GIZMO's may or may not include h."""
     header = dataset.parameters
     keys = _GIZMO_UNITS if _GIZMO_UNITS[0] in header and header.get("HubbleParam") == 1 else _GADGET_UNITS

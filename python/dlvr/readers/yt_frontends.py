@@ -11,6 +11,8 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from . import yt_corrections as corrections
 
 SCALES = "length", "mass", "time"
@@ -66,6 +68,7 @@ class Frontend:
     gamma: Callable[[Any], float | None] = _nothing
     mu: Callable[[Any], float | None] = _nothing
     has_geometry: Callable[[Any], bool] = _always
+    has_time: Callable[[Any], bool] = _always
     corrections: Callable[[Any], Mapping[str, Any] | None] = _nothing  # The attributes that yt has wrong.
     built_in: Mapping[str, float] = field(default_factory=dict)  # What yt's temperature takes, whatever the run has.
     lengths: str = ""  # The units that suit its fields, unless they are those of the dataset's system.
@@ -112,14 +115,34 @@ def _ramses_axes(dataset: Any) -> str:
     return axes_named(count == 1 for count in dataset.index.domains[0].amr_header["nx"])
 
 
+def _is_no_cylinder(dataset: Any) -> bool:
+    """Athena writes a cylinder as it does a box. Its r is above 0, and its phi at most a turn."""
+    left, right = np.asarray(dataset.domain_left_edge), np.asarray(dataset.domain_right_edge)
+    return "geometry" in dataset.specified_parameters or left[0] <= 0 or right[1] - left[1] > 2.001 * np.pi
+
+
+def _gdf_scales(dataset: Any) -> Collection[str]:
+    import h5py
+
+    with h5py.File(dataset.parameter_filename) as file:
+        return [scale for scale in SCALES if f"dataset_units/{scale}_unit" in file]
+
+
 def _flash_gamma(dataset: Any) -> float | None:
     """A run with the Helmholtz equation of state has the parameter too, and does not use it."""
     return None if "eos_coulombmult" in dataset.parameters else _parameter("gamma")(dataset)
 
 
+def has_gadgets_usual_units(dataset: Any) -> bool:
+    """Whether the user has opened a snapshot without units, to which yt.load has given those of Gadget's manual."""
+    is_the_users = frontend_of(dataset) is _GADGET and getattr(dataset, "has_units_of_load", True)
+    return is_the_users and corrections.has_default_units(dataset)
+
+
 def _gadget_scales(dataset: Any) -> Collection[str]:
-    base = () if corrections.has_default_units(dataset) else dataset._unit_base
-    named = {key.removeprefix("Unit").partition("_")[0].lower() for key in base}
+    if corrections.has_default_units(dataset):
+        return SCALES if has_gadgets_usual_units(dataset) else ()
+    named = {key.removeprefix("Unit").partition("_")[0].lower() for key in dataset._unit_base}
     return [*named.intersection(SCALES), *["time"] * ("velocity" in named)]
 
 
@@ -150,6 +173,7 @@ _CHOMBO = Frontend(
     periodic=_chombo_axes,
     gamma=_gamma_by_yt,
     has_geometry=lambda it: "geometry" in it._handle["level_0"].attrs or not corrections.pluto_inputs(it),
+    has_time=lambda it: "time" in it._handle.attrs or "time" in it._handle["level_0"].attrs,
     corrections=corrections.of_pluto,
 )
 _GADGET = Frontend(_gadget_scales, _gadget_axes, corrections=corrections.of_gadget, built_in={"gamma": _MONATOMIC})
@@ -162,7 +186,7 @@ _TABLE = {
         has_geometry=lambda it: "geometry" in it.parameters or bool(it._geometry_override),
         corrections=corrections.of_amrvac,
     ),
-    "Athena": Frontend(),
+    "Athena": Frontend(has_geometry=_is_no_cylinder),
     "AthenaPP": Frontend(corrections=corrections.of_athena_pp),
     "AMReX Boxlib Orion Quokka": _PLOTFILE,
     "Castro Maestro WarpX": _PHYSICAL_PLOTFILE,
@@ -184,6 +208,7 @@ _TABLE = {
         _axes_by_yt,
         _gamma_by_yt,
         _parameter("Mu"),
+        has_geometry=lambda it: not it.parameters.get("Coordinate"),  # yt takes every run for a Cartesian one.
     ),
     "EnzoE": Frontend(_enzo_e_scales, _enzo_e_axes, _gamma_by_yt),
     "FLASH FLASHParticle": replace(_STATED, gamma=_flash_gamma, corrections=corrections.of_flash),
@@ -202,10 +227,14 @@ _TABLE = {
     "ArepoHDF5 Gadget GadgetHDF5 Gizmo": _GADGET,
     "Tipsy": Frontend(_tipsy_scales, _axes_if(lambda it: "bPeriodic" in it.parameters)),
     "FITS EventsFITS SkyDataFITS SpectralCubeFITS YTFITS": replace(
-        _STATED, scales=lambda it: SCALES[bool(it.no_cgs_equiv_length) :]
+        _STATED,
+        scales=lambda it: SCALES[bool(it.no_cgs_equiv_length) :],
+        has_time=lambda it: "time" in it.primary_header or bool(it.current_time),
     ),
     "OpenPMD": Frontend(_all_scales),
-    "CFRadial CM1 Chimera Eagle EagleNetwork GDF OWLS SDF Swift": _STATED,
+    "GDF": replace(_STATED, scales=_gdf_scales),
+    "CFRadial CM1": Frontend(corrections=corrections.of_netcdf),
+    "Chimera Eagle EagleNetwork OWLS SDF Swift": _STATED,
     # Catalogues of haloes, which come from cosmological runs.
     "AHFHalos AdaptaHOP OWLSSubfind Rockstar YTHaloCatalog": _STATED,
     "GadgetFOF": Frontend(periodic=_axes_by_yt),

@@ -162,7 +162,7 @@ def field_of(
         require_one_frame(field, units, length_units)
     if field.is_of_particles and mesh.has_cells:
         raise list_of_particles(field)
-    mesh.warn_of_unknown_faces()
+    mesh.warn_of_presumptions()
     return field
 
 

@@ -11,7 +11,7 @@ from ..errors import BadVolume
 from ..quantities import in_units, units_of
 from .pasting import Floats
 from .yt_corrections import geometry_name
-from .yt_frontends import axes_named, frontend_of
+from .yt_frontends import axes_named, frontend_of, has_gadgets_usual_units
 from .yt_units import Units
 
 _PERIODIC = "", "x", "y", "z", "xy", "xz", "yz", "xyz"
@@ -85,7 +85,13 @@ class Domain:
         self.units = Units(dataset)
         self.time = self.units.now
 
-    def warn_of_unknown_faces(self) -> None:
+    def warn_of_presumptions(self) -> None:
+        if has_gadgets_usual_units(self.dataset):
+            warnings.warn(
+                "the snapshot does not state its units, so yt.load has taken kpc, 1e10 Msun and km/s. Give it a "
+                "unit_base, or give from_yt code_units=.",
+                stacklevel=1,
+            )
         if self.has_unknown_faces.any():
             warnings.warn(
                 f"the file does not state its boundaries, so spheres will stop at the box's faces. {ASK_FOR_PERIODIC}",

@@ -10,7 +10,7 @@ from importlib.metadata import entry_points
 from typing import Any
 
 from ..errors import BadVolume, Unreadable
-from .yt_corrections import geometry_like, geometry_name
+from .yt_corrections import geometry_like, geometry_name, has_default_units
 from .yt_frontends import frontend_of
 from .yt_units import rescale
 
@@ -115,6 +115,7 @@ def _opened(kind: Any, path: str, options: dict[str, Any], facts: Facts) -> Any:
         kind = kind.__base__
     dataset = object.__new__(kind)
     dataset.is_corrected, dataset.facts_given = True, set()
+    dataset.has_units_of_load = False
     dataset.domain_offset = 0 * kind.domain_offset  # Or a plotfile would write its own into all the user's datasets.
 
     def read_header() -> None:
@@ -146,10 +147,13 @@ def _opened_again(own: Any, facts: Facts) -> Any:
         raise BadVolume("a dataset that was made in memory takes its units and geometry from the call that made it")
     takes = inspect.signature(type(own).__init__).parameters
     options = {name: value for name, kept in _KEPT_OPTIONS.items() if name in takes and (value := vars(own).get(kept))}
+    if "unit_base" in takes and not has_default_units(own):
+        options["unit_base"] = dict(own._unit_base)
     if getattr(own, "_domain_override", False):
         options["bounding_box"] = list(zip(own.domain_left_edge.d, own.domain_right_edge.d, strict=True))
     again = _opened(type(own), own.parameter_filename, options, facts)
     vars(again).update({name: vars(own)[name] for name in ("gamma", "mu", "_force_periodicity") if name in vars(own)})
+    again.has_units_of_load = not facts.code_units
     again.facts_given |= getattr(own, "facts_given", set())
     if own._instantiated_index is not None:
         known = again.index and again.field_info

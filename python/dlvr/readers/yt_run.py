@@ -84,7 +84,7 @@ class Header:
     """What an output says before its mesh is read."""
 
     name: str
-    time: float
+    time: float | None
     domain: Floats  # The low and the high ends of yt's axes, in the code's units.
     length: float  # The code's unit, in the dataset's.
     cells: list[int]

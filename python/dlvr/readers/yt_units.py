@@ -72,7 +72,8 @@ class Units:
         self.length = self._own_length or str(self._in_system(self._unit("cm")))
         is_dated_in_code = "code_" in str(dataset.current_time.units)  # A cosmology gives it in seconds.
         self.time = str(self._in_system(self._unit("s"), self.unknown if is_dated_in_code else []))
-        self.now = float(dataset.current_time.to(self.time).d.item())
+        has_time = frontend_of(dataset).has_time(dataset)
+        self.now = float(dataset.current_time.to(self.time).d.item()) if has_time else None
 
     def of_values(self, own: Any, is_physical: bool = False) -> Any:
         """A field keeps its own units, unless they are the code's or imply another unit of length."""
