@@ -50,7 +50,7 @@ class TimestepCopier {
   Async<> copy_cube(CubeId cube) {
     const BlockTable from = co_await source_table();
     const BlockTable to = co_await context_.block_table(target_.dataset, target_.timestep);
-    std::vector<BlockId> blocks = maker_.cubes().blocks_of(cube);
+    std::vector<BlockId> blocks = maker_.pieces().blocks_of(cube);
     std::erase_if(blocks, [&](BlockId block) { return !is_wanted(block, from, to); });
     if (blocks.empty()) co_return;
 

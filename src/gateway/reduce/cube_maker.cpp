@@ -21,14 +21,6 @@ constexpr Duration kTick = std::chrono::milliseconds(100), kListingPatience = st
 // never for one that is busy: those would slow each other until every holder made every cube.
 constexpr Duration kPatience = std::chrono::seconds(30);
 
-int edge_to_make(const BlockTable& table) {
-  // Each leaf has a margin of its own.
-  const int most_voxels = table.tree().is_uniform() ? 256 : 64;
-  int edge = std::clamp(most_voxels / table.geometry().block, 1, table.cluster_edge());
-  while (table.cluster_edge() % edge != 0) --edge;
-  return edge;
-}
-
 }  // namespace
 
 wire::DerivationInput sources_of(Context& context, const BlockTable& table, std::span<const BlockId> blocks,
@@ -109,23 +101,22 @@ struct CubeMaker::Attempt {
 CubeMaker::CubeMaker(Context& context, UploadTarget target)
     : context_(context),
       target_(std::move(target)),
-      at_start_(context.catalog.replica().block_table(*target_.dataset, target_.timestep)),
-      edge_(edge_to_make(at_start_)) {}
+      at_start_(context.catalog.replica().block_table(*target_.dataset, target_.timestep)) {}
 
 // One job tells of the progress, and each of the others makes one cube at a time.
 Async<> CubeMaker::for_each_cube(std::function<Async<>(CubeId)> make, Tick tick) {
   const size_t jobs = 1 + std::clamp(context_.roster.members().size(), kFewestCubesAtOnce, kMostCubesAtOnce);
   const std::function job = [&](size_t number) -> Async<> {
     const std::shared_ptr<void> end_all(nullptr, [this](void*) {
-      next_ = cubes_.count();
+      next_ = pieces_.count();
       ended_.notify_all();
     });
     try {
       if (number > 0) co_return co_await make_cubes(make);
       do {
-        co_await tick(1.0 * done_ / cubes_.count());
+        co_await tick(1.0 * done_ / pieces_.count());
         co_await ended_.wait(Clock::now() + kTick);
-      } while (next_ < cubes_.count() || under_way_ > 0);
+      } while (next_ < pieces_.count() || under_way_ > 0);
     } catch (...) {
       failure_.request_stop();
       throw;
@@ -137,16 +128,16 @@ Async<> CubeMaker::for_each_cube(std::function<Async<>(CubeId)> make, Tick tick)
 Async<> CubeMaker::make_cubes(const std::function<Async<>(CubeId)>& make) {
   ++under_way_;
   const std::shared_ptr<void> leave(nullptr, [this](void*) { --under_way_; });
-  for (TimeSlice slice; next_ < cubes_.count(); ++done_) {
+  for (TimeSlice slice; next_ < pieces_.count(); ++done_) {
     const CubeId cube = next_++;
-    co_await make(cube);
+    if (!pieces_.blocks_of(cube).empty()) co_await make(cube);
     co_await slice.yield_if_spent();
   }
 }
 
 Replicas CubeMaker::places_for(CubeId cube, const Layout& layout, const BlockTable& table,
                                const std::set<BlockId>& lost) const {
-  const std::vector<BlockId> blocks = cubes_.blocks_of(cube);
+  const std::vector<BlockId> blocks = pieces_.blocks_of(cube);
   for (const BlockId block : blocks) {
     if (lost.contains(block)) return table.replicas()[block];
   }

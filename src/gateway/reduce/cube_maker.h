@@ -6,6 +6,7 @@
 #include "common/protocol/derivation.pb.h"
 #include "gateway/blocks/layouts.h"
 #include "gateway/blocks/upload_target.h"
+#include "gateway/reduce/pieces.h"
 
 namespace dlvr {
 
@@ -33,9 +34,8 @@ class CubeMaker {
   // A refined timestep's tree must be on record.
   CubeMaker(Context& context, UploadTarget target);
 
-  // A holder makes a cube in memory, so these may be parts of the cubes that are placed whole.
-  const Cubes& cubes() const { return cubes_; }
-  int edge() const { return edge_; }
+  // The cubes that it makes.
+  const Pieces& pieces() const { return pieces_; }
 
   // Runs `make` for many cubes at once. The first failure ends the rest.
   Async<> for_each_cube(std::function<Async<>(CubeId)> make, Tick tick);
@@ -66,8 +66,7 @@ class CubeMaker {
   Context& context_;
   const UploadTarget target_;
   const BlockTable at_start_;
-  const int edge_;
-  const Cubes cubes_{at_start_.tree(), edge_};
+  const Pieces pieces_{at_start_.tree(), at_start_.cluster_edge()};
   CubeId next_ = 0, done_ = 0;
   int under_way_ = 0;
   Signal ended_;

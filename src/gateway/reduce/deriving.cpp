@@ -64,7 +64,7 @@ class Deriver {
       if (fault.kind != FaultKind::unavailable || maker_.has_failed()) throw;
       failure = std::current_exception();
     }
-    const Found spares = co_await find_spare_inputs(maker_.cubes().blocks_of(cube));
+    const Found spares = co_await find_spare_inputs(maker_.pieces().blocks_of(cube));
     if (maker_.has_failed() || std::ranges::all_of(spares, &OtherSources::empty)) std::rethrow_exception(failure);
     co_await make(cube, spares);
   }
@@ -81,7 +81,7 @@ class Deriver {
   }
 
   Async<> make(CubeId cube, const Found& found) {
-    const std::vector<BlockId> blocks = maker_.cubes().blocks_of(cube);
+    const std::vector<BlockId> blocks = maker_.pieces().blocks_of(cube);
     const std::shared_ptr<const Layout> layout = co_await layouts_.get(target_.dataset, target_.timestep);
     const BlockTable table = co_await context_.block_table(target_.dataset, target_.timestep);
     const auto is_done = [&](BlockId block) {
@@ -120,7 +120,7 @@ class Deriver {
     *order.mutable_formula() = formula_;
     order.set_corner(cube.front());
     order.set_leaves(cube.size());
-    order.set_edge(maker_.edge());
+    order.set_edge(maker_.pieces().edge());
     for (size_t input = 0; input < inputs_.size(); ++input) {
       const BlockTable table = co_await saved_timestep(context_, inputs_[input], target_.timestep);
       *order.add_inputs() = sources_of(context_, table, blocks, found[input]);
