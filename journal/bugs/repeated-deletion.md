@@ -6,6 +6,6 @@
 
 **Cause.** Each run of the command bound itself to whatever had the name then.
 
-**Fix.** An `unsettled` answer leaves a mark on the name. While it stands, a deletion by name only settles the earlier one, and the new dataset is deleted only with `--id`. A revocation's advice has `--as-of`. See [the design](../naming-changes.md).
+**Fix.** An `unsettled` answer leaves a mark on the name. While it stands, a deletion by name only settles the earlier one, and the new dataset is deleted only with `--id`. A revocation's advice has `--as-of`, and that of `dlvr hidden delete` has the id, since the name is no longer listed. See [the design](../naming-changes.md).
 
 **Tests.** `test_the_repeat_of_an_unsettled_change_spares_what_has_the_name_now`.

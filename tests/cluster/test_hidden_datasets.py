@@ -390,3 +390,16 @@ def test_none_is_kept_while_a_forgotten_dataset_may_have_its_name(start_cluster:
     await_recovery(cluster)
     assert "it is back as noise-" in cluster.run("hidden keep", "noise").stdout
     assert new.get(0).body == new.cut(0)
+
+
+def test_an_unsettled_deletion_of_one_says_how_to_repeat_it(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    Noise(cluster, side=1).put_all()
+    make_up_a_deletion(cluster.holders[0])
+    only_these_run(cluster, cluster.holders)
+    (entry,) = wait_for(lambda: hidden(cluster), "it to be hidden")
+    await_recovery(cluster)
+    only_these_run(cluster, cluster.holders[:1])
+    assert f"`dlvr hidden delete {entry['id']}`" in cluster.run("hidden delete", "noise", check=False).stderr
+    only_these_run(cluster, cluster.holders)
+    cluster.run("hidden delete", entry["id"])

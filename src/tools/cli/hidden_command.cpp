@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 #include <fmt/ranges.h>
 
+#include "common/base/fault.h"
 #include "common/protocol/admin.h"
 #include "tools/cli/byte_text.h"
 #include "tools/cli/command.h"
@@ -53,7 +54,15 @@ void keep_hidden(const HiddenOptions& options) {
 
 void delete_hidden(const HiddenOptions& options) {
   Client client(options.access.access());
-  client.call_json("DELETE", path_of(client, options.dataset));
+  const std::string path = path_of(client, options.dataset);
+  try {
+    client.call_json("DELETE", path);
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::unavailable) throw;
+    throw Fault(
+        fault.kind, fault.reason,
+        fmt::format("{}. Repeat it as `dlvr hidden delete {}`", fault.what(), path.substr(path.rfind('/') + 1)));
+  }
 }
 
 const Command kHidden(Topic::operating, [](CLI::App& program) {
