@@ -8,4 +8,6 @@
 
 **Fix.** Both commands, and `dlvr down`, fail for a process out of reach. They fail if a unit cannot be disabled, or if lines were put in a crontab that cannot be read now. `join` waits up to ten seconds for the cluster's answer, and says so if none has come.
 
+**Found in the fix,** by another tester, a model: root's `leave` found no unit and no line of its own, and reported success. So `node.autostart` now says which user's systemd or cron starts the holder, and on which machine. A revoked holder is only hung up on, as by a gateway that is starting, so `join` can say no more than that no answer has come.
+
 **Test.** `test_lenders_belongings.py`.

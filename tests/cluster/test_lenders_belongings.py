@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import fcntl
+import os
 import shutil
 import subprocess
 
@@ -69,6 +70,20 @@ def test_leaving_fails_if_the_holder_would_be_started_again(owner: Owner, starte
     done = dlvr("leave", owner.folder, check=False)
     assert done.returncode == 1 and f"{starter} may start lent again" in done.stderr
     owner.has(**tools)
+    dlvr("leave", owner.folder)
+    assert owner.pid() is None
+
+
+@pytest.mark.parametrize("starter", ["systemd", "cron"])
+def test_only_the_user_who_joined_can_leave(owner: Owner, starter: str) -> None:
+    owner.has(loginctl=f"exit {int(starter == 'cron')}", systemctl=SYSTEMCTL, crontab=CRONTAB)
+    pause(owner)
+    owner.join("--data", owner.data)
+    mark = owner.folder / "node.autostart"
+    mark.write_text(mark.read_text().replace(f" {os.getuid()} ", f" {os.getuid() + 1} "))
+    done = dlvr("leave", owner.folder, check=False)
+    assert done.returncode == 1 and f"{starter} may start lent again" in done.stderr and owner.pid()
+    mark.unlink()
     dlvr("leave", owner.folder)
     assert owner.pid() is None
 

@@ -164,7 +164,8 @@ class LentHolder {
       if (const std::time_t now = std::time(nullptr); !limits_.allow_work_at(now))
         return fmt::format("It is {}.", limits_.reason_to_rest(now));
       if (is_late)
-        return "It has not been seen to join the cluster yet, and keeps trying. Ask the operator if it is up.";
+        return "It has not been seen to join the cluster yet, and keeps trying. Ask the operator if it is up: "
+               "one that was drained or revoked gets no answer.";
       if (start.listens) give_up = std::min(give_up, Clock::now() + kJoinPatience);
     }
   }

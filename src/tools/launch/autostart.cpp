@@ -53,6 +53,14 @@ fs::path units_folder() {
   return fs::path(home != nullptr ? home : "/nonexistent") / ".config/systemd/user";
 }
 
+std::string this_machine() {
+  std::string machine;
+  std::ifstream("/etc/machine-id") >> machine;
+  return machine;
+}
+
+std::string own_mark(std::string_view starter) { return fmt::format("{} {} {}\n", starter, getuid(), this_machine()); }
+
 bool is_special(unsigned char letter) {
   return std::iscntrl(letter) != 0 || std::string_view("'\"\\%$").find(static_cast<char>(letter)) != std::string::npos;
 }
@@ -84,6 +92,7 @@ Autostart::Autostart(std::string name, fs::path program, fs::path config_file, f
 Autostart::By Autostart::arrange() const {
   try {
     add_unit();
+    write_private_text(mark(), own_mark("systemd"));
     return By::systemd;
   } catch (const Fault& fault) {
     fmt::print(stderr, "not using systemd: {}\n", fault.what());
@@ -91,7 +100,7 @@ Autostart::By Autostart::arrange() const {
   try {
     const std::string start = fmt::format("'{}'{}{}\n", program_.string(), cron_arguments(), name_);
     set_cron_lines("@reboot " + start + "*/5 * * * * " + start);
-    write_private_text(cron_mark(), "");
+    write_private_text(mark(), own_mark("cron"));
     return By::cron;
   } catch (const Fault& fault) {
     fmt::print(stderr, "not using cron: {}\n", fault.what());
@@ -100,28 +109,36 @@ Autostart::By Autostart::arrange() const {
 }
 
 void Autostart::withdraw() const {
-  const auto may_start_again = [&](const char* starter, const Fault& fault, const fs::path& file) {
-    return Fault(FaultKind::unavailable, "still_arranged",
-                 fmt::format("{0} may start {1} again, and cannot be told not to: {2}. Log in on the machine where it "
-                             "joined, without su or sudo, and repeat this. If {0} no longer runs it, delete {3}",
-                             starter, name_, fault.what(), file.string()));
+  const auto may_start_again = [&](std::string_view starter, const char* why, const std::string& file) {
+    return Fault(
+        FaultKind::unavailable, "still_arranged",
+        fmt::format(
+            "{0} may start {1} again, and cannot be told not to: {2}. Log in on the machine where it "
+            "joined, as the user who did and without su or sudo, and repeat this. If {0} no longer runs it, delete {3}",
+            starter, name_, why, file));
   };
+  const std::string marked = fs::exists(mark()) ? read_text(mark()) : "";
+  const std::string starter = marked.substr(0, marked.find(' '));
+  if (!marked.empty() && marked != own_mark(starter))
+    throw may_start_again(starter, "it is another user's or machine's", mark());
+  if (starter == "systemd" && !own_unit()) throw may_start_again(starter, "its unit is not in this home", mark());
   if (const std::optional<fs::path> unit = own_unit()) {
     try {
       disable(*unit);
     } catch (const Fault& fault) {
-      throw may_start_again("systemd", fault, *unit);
+      throw may_start_again("systemd", fault.what(), fmt::format("{} and {}", unit->string(), mark().string()));
     }
     fs::remove(*unit);
+    if (starter == "systemd") fs::remove(mark());
   }
   try {
     read_crontab();
   } catch (const Fault& fault) {
-    if (fs::exists(cron_mark())) throw may_start_again("cron", fault, cron_mark());
+    if (starter == "cron") throw may_start_again(starter, fault.what(), mark());
     return;  // This user has no cron.
   }
   set_cron_lines("");
-  fs::remove(cron_mark());
+  fs::remove(mark());
 }
 
 std::optional<fs::path> Autostart::own_unit() const {
@@ -139,16 +156,14 @@ std::string Autostart::cron_arguments() const {
   return fmt::format(" join --no-autostart '{}' >/dev/null 2>&1 # dlvr holder ", config_file_.parent_path().string());
 }
 
-fs::path Autostart::cron_mark() const { return fs::path(config_file_).replace_extension(".cron"); }
+fs::path Autostart::mark() const { return fs::path(config_file_).replace_extension(".autostart"); }
 
 void Autostart::add_unit() const {
   require_lingering();
-  std::string machine;
-  std::ifstream("/etc/machine-id") >> machine;
   fs::path unit = units_folder() / fmt::format("dlvr-{}.service", name_);
   for (int number = 2; fs::exists(fs::symlink_status(unit)); ++number)
     unit.replace_filename(fmt::format("dlvr-{}-{}.service", name_, number));
-  write_private_text(unit, fmt::format(kUnit, fmt::arg("name", name_), fmt::arg("machine", machine),
+  write_private_text(unit, fmt::format(kUnit, fmt::arg("name", name_), fmt::arg("machine", this_machine()),
                                        fmt::arg("program", program_.string()),
                                        fmt::arg("config", config_file_.string()), fmt::arg("log", log_.string())));
   try {

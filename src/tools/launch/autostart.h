@@ -25,8 +25,8 @@ class Autostart {
   std::optional<std::filesystem::path> own_unit() const;
   std::string cron_arguments() const;
   void add_unit() const;
-  // It is there while the crontab may have the holder's lines.
-  std::filesystem::path cron_mark() const;
+  // Says whose systemd or cron starts the holder, and on which machine. Nobody else can tell it not to.
+  std::filesystem::path mark() const;
   // Puts these in place of the holder's own lines, and keeps all others.
   void set_cron_lines(const std::string& lines) const;
 
