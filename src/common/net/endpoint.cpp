@@ -409,6 +409,15 @@ BulkGate& Endpoint::bulk_gate() { return state_->shared.bulk_gate; }
 double Endpoint::uplink_bytes_per_s() const { return state_->shared.uplink ? state_->shared.uplink->bytes_per_s() : 0; }
 uint64_t Endpoint::take_frame_bytes_heard() { return state_->shared.frame_bytes_heard.exchange(0); }
 Time Endpoint::last_listened() const { return state_->io_threads ? state_->io_threads->last_ran() : Clock::now(); }
+
+// An injected round trip delays messages after they have been read, as though they had come so much later.
+void Endpoint::when_all_is_read(std::function<void(Time)> then) {
+  Link& link = state_->shared.link;
+  const Duration delay = from_seconds(link.settings().rtt_ms / 2000);
+  auto tell = [then = std::move(then), until = Clock::now() + delay] { then(until); };
+  state_->io_threads->when_drained([&link, delay, tell] { delay > Duration() ? link.delay(tell) : tell(); });
+}
+
 size_t Endpoint::connection_count() const { return state_->connections.size(); }
 
 std::string Endpoint::listen(const std::string& address, Roles allowed, ConnectionLimits limits) {

@@ -57,6 +57,9 @@ class Endpoint {
   // A gateway reads its connections on several threads. This is when the last of them to do so got
   // round to its sockets.
   Time last_listened() const;
+  // Calls `then`, on the loop, once all that has reached this node by now has been handled. It is given that time.
+  // Calls keep their order. Only for a gateway.
+  void when_all_is_read(std::function<void(Time)> then);
   size_t connection_count() const;
   const GrantClocks& grant_clocks() const;
 

@@ -16,6 +16,8 @@ constexpr Duration kNap = 2ms, kSignOfLife = 50ms;
 
 // Each carries about 3 Gbit/s of results. The other cores are left for ranking and composing.
 constexpr unsigned kMostThreads = 4;
+// Sockets that are never empty have had their turns after so many steps.
+constexpr int kStepsToDrain = 2048;
 
 }  // namespace
 
@@ -46,7 +48,11 @@ IoThread::IoThread(asio::io_context& home) : inbox(home, loop_, [this] { rouse()
 
 void IoThread::run() {
   for (; loop_.run_one() > 0; has_had_message_ = has_had_full_record_ = false) {
-    loop_.poll();
+    for (int left = kStepsToDrain; left > 0 && loop_.poll_one() > 0;) left -= !when_drained_.empty();
+    if (!when_drained_.empty()) {
+      for (auto& step : std::exchange(when_drained_, {})) outbox.post(std::move(step));
+      continue;
+    }
     std::unique_lock lock(mutex_);
     if (has_had_message_ && !has_had_full_record_) roused_.wait_for(lock, kNap, [this] { return is_roused_; });
     is_roused_ = false;
@@ -71,6 +77,14 @@ Time IoThreads::last_ran() const {
   Time earliest = Time::max();
   for (const IoThread& thread : threads_) earliest = std::min(earliest, thread.last_ran());
   return earliest;
+}
+
+void IoThreads::when_drained(std::function<void()> then) {
+  const auto count_down = [left = std::make_shared<size_t>(threads_.size()), then = std::move(then)] {
+    if (--*left == 0) then();
+  };
+  for (IoThread& thread : threads_)
+    thread.inbox.post([&thread, count_down] { thread.when_drained_.emplace_back(count_down); });
 }
 
 void IoThreads::stop() {

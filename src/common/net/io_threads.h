@@ -66,6 +66,7 @@ class IoThread {
   void rouse();
   Async<> show_life();
 
+  std::vector<std::function<void()>> when_drained_;  // For the home loop.
   bool has_had_message_ = false, has_had_full_record_ = false;  // In this round.
   std::mutex mutex_;
   std::condition_variable roused_;
@@ -86,6 +87,8 @@ class IoThreads : public asio::io_context::service {
   IoThread& next() { return threads_[next_++ % threads_.size()]; }
   // The earliest of theirs.
   Time last_ran() const;
+  // Calls `then` on the home loop, after all that their sockets hold now.
+  void when_drained(std::function<void()> then);
   // Returns once they have all stopped, for good.
   void stop();
 

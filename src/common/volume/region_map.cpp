@@ -61,6 +61,7 @@ std::vector<std::pair<BlockId, HolderId>> RegionMap::SetSnapshot::copies() const
 }
 
 void RegionMap::expect_everything(HolderId holder) {
+  const std::scoped_lock lock(*mutex_);
   if (has_heard(holder)) is_current_[holder] = false;
 }
 
@@ -79,6 +80,7 @@ void RegionMap::make_room_for(HolderId holder) {
 
 void RegionMap::announce(HolderId holder, std::span<const RegionKey> added, std::span<const RegionKey> removed,
                          RegionBuckets known) {
+  const std::scoped_lock lock(*mutex_);
   make_room_for(holder);
   is_heard_[holder] = true;
   std::shared_ptr<List>& list = lists_[holder];
@@ -111,6 +113,7 @@ uint64_t RegionMap::Set::digest_term_of(BlockId corner) const {
 }
 
 RegionMap::Holders RegionMap::holders(const RegionKey& region) {
+  const std::scoped_lock lock(*mutex_);
   Holders current;
   const auto number = numbers_.find(RegionSetKey::around(region));
   if (number == numbers_.end()) return current;

@@ -6,6 +6,7 @@
 #include <deque>
 #include <iosfwd>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -29,7 +30,7 @@ struct RegionSetKey {
 
 // Who has which regions, as the holders have announced. It keeps one sorted list for each holder, so a holder's coming
 // and going touches no other's. Only the sets that holders() has lately been asked about are indexed by
-// region too.
+// region too. It belongs to one thread, but any may call holders().
 class RegionMap {
   using SetNumber = uint32_t;
   using List = std::vector<uint64_t>;  // A set's number and a corner, in 32 bits each. Sorted.
@@ -94,6 +95,7 @@ class RegionMap {
   void note_added(HolderId holder, uint64_t entry);
   void note_removed(HolderId holder, uint64_t entry);
 
+  std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();  // Held by all that changes it.
   std::vector<std::shared_ptr<List>> lists_;    // By holder. One that a snapshot shares is never changed.
   std::vector<uint8_t> is_heard_, is_current_;  // By holder.
   std::vector<uint32_t> ranks_;                 // By holder: how many had a list before it.

@@ -68,6 +68,7 @@ void RegionMap::load(std::istream& from) {
   const uint64_t expected = sum.value();
   if (read(from, sum, 1).front() != expected || !from) return;
 
+  const std::scoped_lock lock(*mutex_);
   sets_.resize(sets.size());
   for (size_t holder = 0; holder < lists.size(); ++holder) {
     make_room_for(holder);

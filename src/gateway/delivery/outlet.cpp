@@ -17,6 +17,7 @@ void Outlet::set_rate(double bytes_per_s, Time now) {
     if (*end > now && bytes_per_s > bytes_per_s_)
       *end = now + from_seconds(to_seconds(*end - now) * bytes_per_s_ / bytes_per_s);
   }
+  if (bytes_per_s != bytes_per_s_ || is_halved_ != (now < beside_until_)) places_.clear();
   bytes_per_s_ = bytes_per_s;
   is_halved_ = now < beside_until_;
 }
@@ -30,6 +31,7 @@ Time Outlet::note_sent(const Ticket& ticket, size_t bytes, Time now) {
   const Duration alone = from_seconds(bytes / bytes_per_s_);
   if (now >= beside_until_ && leaves_beside(ticket, bytes, now)) {
     is_halved_ = true;
+    places_.clear();
     return beside_until_ = now + alone;
   }
   if (now < beside_until_) beside_until_ += alone;
@@ -38,12 +40,33 @@ Time Outlet::note_sent(const Ticket& ticket, size_t bytes, Time now) {
   return sent_by_;
 }
 
-Time Outlet::latest_start(const Ticket& ticket, const Slot& slot) const {
+const std::vector<Outlet::Place>& Outlet::places() const {
+  if (places_.size() == slots_.size()) return places_;
+  places_.resize(slots_.size());
   Time taken_from = Time::max();
-  for (const auto& [other, others] : std::views::reverse(slots_)) {
-    if (other <= ticket) break;
-    taken_from = std::min(taken_from, other.due) - time_for(others.bytes);
+  for (auto place = places_.rbegin(); const auto& [ticket, slot] : std::views::reverse(slots_)) {
+    const Time start = latest_start(ticket, slot, taken_from);
+    taken_from = std::min(taken_from, ticket.due) - time_for(slot.bytes);
+    *place++ = {ticket, taken_from, start, static_cast<double>(slot.bytes)};
   }
+  for (size_t n = 1; n < places_.size(); ++n) {
+    places_[n].first_start = std::min(places_[n].first_start, places_[n - 1].first_start);
+    places_[n].bytes_so_far += places_[n - 1].bytes_so_far;
+  }
+  return places_;
+}
+
+const Outlet::Place* Outlet::place_before(const Ticket& ticket) const {
+  const auto own = std::ranges::lower_bound(places(), ticket, {}, &Place::ticket);
+  return own == places_.begin() ? nullptr : &*std::prev(own);
+}
+
+Time Outlet::latest_start(const Ticket& ticket, const Slot& slot) const {
+  const auto next = std::ranges::upper_bound(places(), ticket, {}, &Place::ticket);
+  return latest_start(ticket, slot, next == places_.end() ? Time::max() : next->taken_from);
+}
+
+Time Outlet::latest_start(const Ticket& ticket, const Slot& slot, Time taken_from) const {
   return std::min(std::min(taken_from, ticket.due) - time_for(slot.bytes), ticket.due - slot.client_time);
 }
 
@@ -53,9 +76,8 @@ Duration Outlet::pushed(const Ticket& ticket) const {
 }
 
 Time Outlet::earliest_start(const Ticket& ticket, Time now) const {
-  double bytes = 0;
-  for (const auto& [other, slot] : slots_) bytes += other < ticket ? slot.bytes : 0;
-  return std::max(sent_by_, now) + time_for(bytes);
+  const Place* before = place_before(ticket);
+  return std::max(sent_by_, now) + time_for(before ? before->bytes_so_far : 0);
 }
 
 bool Outlet::may_leave(const Ticket& ticket, const Slot& png, bool is_last, Duration margin, Time now) const {
@@ -64,10 +86,8 @@ bool Outlet::may_leave(const Ticket& ticket, const Slot& png, bool is_last, Dura
   if (now < beside_until_ && leaves_beside(ticket, png.bytes, now)) return false;
   const Time sent_by = std::max(sent_by_, now) + time_for(png.bytes);
   // A frame's last picture frees its own slot, which leaves room for the later ones.
-  return std::ranges::none_of(slots_, [&](const auto& entry) {
-    const auto& [other, slot] = entry;
-    return (!is_last || other < ticket) && sent_by + margin > latest_start(other, slot) + kOverlap;
-  });
+  const Place* last = place_before(is_last ? ticket : Ticket{Time::max()});
+  return !last || sent_by + margin <= last->first_start + kOverlap;
 }
 
 }  // namespace dlvr

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "common/base/time.h"
 #include "common/protocol/work.h"
@@ -31,8 +32,8 @@ class Outlet {
   Duration time_for(double bytes) const { return from_seconds((is_halved_ ? 2 : 1) * bytes / bytes_per_s_); }
 
   // Replaces the ticket's last slot.
-  void reserve(const Ticket& ticket, const Slot& slot) { slots_[ticket] = slot; }
-  void release(const Ticket& ticket) { slots_.erase(ticket); }
+  void reserve(const Ticket& ticket, const Slot& slot) { slots_[ticket] = slot, places_.clear(); }
+  void release(const Ticket& ticket) { slots_.erase(ticket), places_.clear(); }
 
   // When a PNG of this size would have to leave.
   Time latest_start(const Ticket& ticket, const Slot& slot) const;
@@ -49,10 +50,24 @@ class Outlet {
   Time sent_by() const { return sent_by_; }
 
  private:
+  // A slot among the others.
+  struct Place {
+    Ticket ticket;
+    Time taken_from;          // By it and the later ones.
+    Time first_start;         // The earliest of the latest starts, of it and those before.
+    double bytes_so_far = 0;  // Likewise.
+  };
+
+  // In order of ticket. They are worked out once after each change, and not for each question.
+  const std::vector<Place>& places() const;
+  // The last of those that come before this ticket, or null.
+  const Place* place_before(const Ticket& ticket) const;
+  Time latest_start(const Ticket& ticket, const Slot& slot, Time taken_from) const;
   bool leaves_beside(const Ticket& ticket, size_t bytes, Time now) const;
 
   double bytes_per_s_ = 1;
   std::map<Ticket, Slot> slots_;
+  mutable std::vector<Place> places_;
   Time sent_by_, beside_until_;
   bool is_halved_ = false;
   bool is_tight_ = false;  // The last PNG to leave has no time to share the link with a preview.

@@ -25,6 +25,8 @@ constexpr Duration kIdleTick = 100ms;
 constexpr double kBytesBetweenWords = 64 << 10;
 static_assert(kHeartbeat < kMissedHeartbeat && kHeartbeat + kReceiptOverdue <= kTellingSilence);
 
+constexpr size_t kBlocksOfHuge = 50'000;
+
 int thread_count(int most) { return std::clamp<int>(usable_cores(), 2, most); }
 
 void note_order(const Order& order, const FleetModel& fleet, HolderId holder) {
@@ -50,7 +52,7 @@ class FrameService::Stream : public FrameStream {
   void request(FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq, Time arrived) override {
     service_.reader_ahead_.note(user_, seq ? id_ : 0, request, *timestep.facts);
     service_.scheduler_.request(id_, std::move(request), std::move(timestep), seq, arrived, Clock::now());
-    service_.tick_timer_.cancel();
+    if (service_.tick_timer_.expiry() > Clock::now() + Scheduler::kTick) service_.tick_timer_.cancel();
   }
 
  private:
@@ -58,6 +60,8 @@ class FrameService::Stream : public FrameStream {
   const std::string user_;
   const StreamId id_;
 };
+
+FrameService::Workers::Workers(asio::io_context& loop) : planners(thread_count(16)), composer(loop, thread_count(16)) {}
 
 FrameService::FrameService(Node& node)
     : node_(node),
@@ -67,8 +71,8 @@ FrameService::FrameService(Node& node)
       results_(node.metrics().counter("dlvr_results_total", "Results of tasks, and parts of them.")),
       result_bytes_(node.metrics().counter("dlvr_result_bytes_total", "Their partial images.")),
       tick_timer_(node.loop()),
-      rankers_(thread_count(16)),
-      composer_(node.loop(), thread_count(16)) {
+      workers_(node.loop()),
+      workers_for_huge_(node.loop()) {
   watch_fleet();
   add_metrics(node.metrics());
   node.router().on<wire::Padding>(Role::holder, [](const Incoming<wire::Padding>&) {});
@@ -77,6 +81,10 @@ FrameService::FrameService(Node& node)
 
 std::unique_ptr<FrameStream> FrameService::open(const std::string& user, FrameSink& sink) {
   return std::make_unique<Stream>(*this, user, sink);
+}
+
+FrameService::Workers& FrameService::workers_for(const ReadyTimestep& timestep) {
+  return timestep.facts->tree.leaf_count() < kBlocksOfHuge ? workers_ : workers_for_huge_;
 }
 
 void FrameService::watch_fleet() {
@@ -136,7 +144,9 @@ void FrameService::take_news(const FleetMember& from, HolderNews& news) {
   FleetModel& model = scheduler_.fleet();
   model.note_load(from.id, news.load, std::move(news.bricks), now);
   model.holders()[from.id].round_trip = from.round_trip;
-  const Duration delay = lines_[from.id].transit.delay_of(news.sent, news.read);
+  // The time for which it may have lain unread says nothing of the link.
+  const Duration delay =
+      std::max(lines_[from.id].transit.delay_of(news.sent, news.read) - (now - model.heard_until(now)), Duration());
   model.holders()[from.id].is_silent = false;
   lines_[from.id].receipts.note_taken(news.orders_taken.value_or(UINT64_MAX));
   note_receipts(from.id);
@@ -162,7 +172,7 @@ void FrameService::take_result(const FleetMember& from, TaskResult result) {
 
 void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& timestep) {
   const FrameHandle handle = *FrameHandle::of(scheduler_, frame);
-  rankers_.post(
+  workers_for(timestep).planners.post(
       handle.due(), [this, frame, view, facts = timestep.facts, request = handle.request(), stop = handle.ending()] {
         try {
           const TimedStep step("rank", frame);
@@ -174,6 +184,17 @@ void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& ti
           if (!stop.stop_requested()) throw;
         }
       });
+}
+
+void FrameService::plan(FrameId frame, std::shared_ptr<Planning> planning) {
+  const FrameHandle handle = FrameHandle::of(scheduler_, frame).value();
+  workers_for(handle.timestep()).planners.post(handle.due(), [this, frame, planning = std::move(planning)] {
+    {
+      const TimedStep step("plan", frame);
+      planning->run();
+    }
+    asio::post(node_.loop(), [this, frame, planning] { scheduler_.planned(frame, *planning, Clock::now()); });
+  });
 }
 
 void FrameService::order(HolderId holder, const Order& order) {
@@ -229,7 +250,7 @@ void FrameService::note_silences(Time now) {
   for (size_t id = 0; id < lines_.size(); ++id) {
     HolderModel& holder = model.holders()[id];
     const Duration on_link = from_seconds(kBytesBetweenWords * holder.link_s_per_byte);
-    const Time since = now - on_link - lines_[id].receipts.telling_silence(holder.round_trip + on_link, now);
+    const Time since = model.heard_until(now) - on_link - lines_[id].receipts.telling_silence(holder.round_trip + on_link, now);
     const bool has_no_news = std::max(holder.last_heard, listening_since_) < since;
     const FleetMember* member = has_no_news ? fleet_.find(static_cast<HolderId>(id)) : nullptr;
     holder.is_silent =
@@ -254,7 +275,29 @@ void FrameService::compose(FrameId frame, Picture picture) {
     }
     sharing_.composed(frame, std::move(png), std::move(parts), Clock::now());
   };
-  composer_.compose(frame, std::move(picture), handle.ending(), done);
+  workers_for(handle.timestep()).composer.compose(frame, std::move(picture), handle.ending(), done);
+}
+
+// A verdict that has had to wait for this does not wait for the next tick too.
+void FrameService::read_on() {
+  node_.endpoint().when_all_is_read([this](Time until) {
+    FleetModel& model = scheduler_.fleet();
+    model.note_read(until);
+    if (const Time now = Clock::now(); model.heard_until(now) == now && is_behind_) tick_timer_.cancel();
+  });
+}
+
+void FrameService::tick() {
+  const Time now = Clock::now();
+  is_behind_ = scheduler_.frame_count() > 0 && scheduler_.fleet().heard_until(now) < now;
+  read_on();
+    LinkModel& link = scheduler_.fleet().link;
+    link.note_bytes(node_.endpoint().take_frame_bytes_heard(), Clock::now());
+    if (link.is_congested(Clock::now())) fleet_.note_congestion();
+    note_silences(Clock::now());
+    scheduler_.tick(Clock::now());
+    sharing_.tick(Clock::now());
+    pacer_.release(scheduler_.pngs_sent_by(), Clock::now());
 }
 
 Async<> FrameService::keep_ticking() {
@@ -270,13 +313,7 @@ Async<> FrameService::keep_ticking() {
     }
     tick_timer_.expires_after(scheduler_.frame_count() ? Scheduler::kTick : kIdleTick);
     co_await tick_timer_.async_wait(asio::as_tuple(asio::use_awaitable));
-    LinkModel& link = scheduler_.fleet().link;
-    link.note_bytes(node_.endpoint().take_frame_bytes_heard(), Clock::now());
-    if (link.is_congested(Clock::now())) fleet_.note_congestion();
-    note_silences(Clock::now());
-    scheduler_.tick(Clock::now());
-    sharing_.tick(Clock::now());
-    pacer_.release(scheduler_.pngs_sent_by(), Clock::now());
+    tick();
   }
 }
 

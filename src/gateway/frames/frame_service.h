@@ -38,11 +38,21 @@ class FrameService : public FrameSource, private SchedulerHost {
     std::vector<std::unique_ptr<Protobuf>> waiting;  // For a new holder's first dial to end.
   };
 
+  // They are the frames' own, so that no upload stands before a frame.
+  struct Workers {
+    explicit Workers(asio::io_context& loop);
+
+    DeadlinePool planners;  // They rank too.
+    Composer composer;
+  };
+
   void rank(FrameId frame, const View& view, const ReadyTimestep& timestep) override;
+  void plan(FrameId frame, std::shared_ptr<Planning> planning) override;
   void order(HolderId holder, const Order& order) override;
   void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) override;
   void compose(FrameId frame, Picture picture) override;
 
+  Workers& workers_for(const ReadyTimestep& timestep);
   void watch_fleet();
   void add_metrics(Metrics& metrics);
   void note_standing(const FleetMember& member);
@@ -53,6 +63,8 @@ class FrameService : public FrameSource, private SchedulerHost {
   void write(HolderId holder, Connection& to, const Protobuf& message);
   void note_receipts(HolderId holder);
   void note_silences(Time now);
+  void read_on();
+  void tick();
   Async<> keep_ticking();
 
   Node& node_;
@@ -62,13 +74,14 @@ class FrameService : public FrameSource, private SchedulerHost {
   LinkProbe link_probe_;
   LoanDesk loan_desk_{node_, scheduler_.fleet().loans};
   std::deque<Line> lines_;  // By HolderId.
+  bool is_behind_ = false;  // The last tick could not judge up to its own time.
   Time silences_noted_, listening_since_;
   OrderPacer pacer_;
   Counter &results_, &result_bytes_;
   asio::steady_timer tick_timer_;
-  DeadlinePool rankers_;  // Its own, so that no upload stands before a frame.
-  Composer composer_;
-  ReaderAhead reader_ahead_{node_.loop(), rankers_, scheduler_.fleet(), std::bind_front(&FrameService::order, this)};
+  // A job cannot be put down, and one for a huge timestep takes a tenth of a second. So those have threads apart.
+  Workers workers_, workers_for_huge_;
+  ReaderAhead reader_ahead_{node_.loop(), workers_.planners, scheduler_.fleet(), std::bind_front(&FrameService::order, this)};
 };
 
 }  // namespace dlvr

@@ -48,6 +48,7 @@ struct Share {
   Time finish;                    // When the answer should be back.
   std::vector<HolderId> lenders;  // If it borrows.
   double lent_bytes = 0;
+  std::shared_ptr<Task> task;  // If it has been written ahead. Ordering it uses it up.
 
   // Whether its holder could not do it in this time even with nothing else to do.
   bool is_hopeless(Duration time_left, const Tuning& tuning) const {
@@ -61,6 +62,11 @@ struct Sharing {
   Time finish, soonest;      // As expected, and if no more urgent work came.
   double least_seconds = 0;  // What it would take all the candidates together, if they had nothing else to do.
   Seconds demand{};
+
+  // Null unless its tasks have been written ahead.
+  std::shared_ptr<const std::vector<Level>> levels() const {
+    return shares.empty() || !shares.front().task ? nullptr : shares.front().task->levels;
+  }
 };
 
 // Reads the model's regions and corrections, but books on `holders`, which may be a copy to try a plan on.

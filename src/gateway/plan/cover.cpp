@@ -63,7 +63,7 @@ PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms) {
   // On a swamped fleet every piece is late. Splitting them all would stop the gateway for seconds, and gain nothing.
   int late_splits_left = 32;
   PassPlan plan{.cuts = cuts, .priority = terms.priority, .finish = terms.now};
-  while (!waiting.empty()) {
+  while (!waiting.empty() && !terms.stop.stop_requested()) {
     Assignment assignment{waiting.top()};
     waiting.pop();
     const PieceEstimate& estimate = assignment.estimate;

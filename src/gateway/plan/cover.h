@@ -1,6 +1,8 @@
 // Covers a view's blocks with partial images, and gives each to holders.
 #pragma once
 
+#include <stop_token>
+
 #include "gateway/plan/assign.h"
 
 namespace dlvr {
@@ -17,6 +19,7 @@ struct PassTerms {
   Time target;  // By which it should be back.
   Time finish;  // After which it is of no use.
   uint64_t seed = 0;
+  std::stop_token stop;  // Ends the planning early, and leaves a plan that is void.
 };
 
 // One picture of the whole view.

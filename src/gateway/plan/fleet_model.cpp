@@ -50,6 +50,12 @@ double LoopModel::backlog_s(Priority priority) const {
   return (urgent + pressing + distant + (priority == Priority::patient ? patient : 0)) * task_s() + lag_s_;
 }
 
+FleetModel FleetModel::snapshot(Style style) const {
+  FleetModel copy = *this;
+  copy.rates = rates.with_own(style);
+  return copy;
+}
+
 void FleetModel::make_room_for(HolderId id) {
   if (id < holders_.size()) return;
   holders_.resize(id + 1);

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -93,6 +94,14 @@ struct Overdue {
 
 class FleetModel {
  public:
+  // For another thread to plan this style with. It shares only the regions and the loans, which have locks.
+  FleetModel snapshot(Style style) const;
+
+  // All that had reached the gateway by then has been taken in.
+  void note_read(Time until) { read_until_ = until; }
+  // The time by which to judge holders. It is earlier than now only while their answers may lie unread.
+  Time heard_until(Time now) const { return read_until_ ? std::min(now, *read_until_ + kUsuallyUnread) : now; }
+
   void set_holder(HolderId id, const std::string& name, Standing standing, Duration round_trip);
   void set_group(HolderId id, const std::string& group);
   void note_load(HolderId id, const HolderLoad& load, Time now);
@@ -135,6 +144,8 @@ class FleetModel {
   LoanDirectory loans;
 
  private:
+  static constexpr Duration kUsuallyUnread = std::chrono::milliseconds(12);
+
   // As `backlog`, but a holder counts for more the longer its queues usually are, since most work is for those.
   Seconds backlog_where_wanted(Priority priority, Time now) const;
 
@@ -144,6 +155,7 @@ class FleetModel {
   std::shared_ptr<RegionMap> regions_ = std::make_shared<RegionMap>();
   double urgent_share_ = 0, hidden_wait_s_ = 0, hidden_sketch_wait_s_ = 0;
   Time sampled_;
+  std::optional<Time> read_until_;
 };
 
 }  // namespace dlvr

@@ -5,8 +5,9 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include <array>
+#include <memory>
+#include <mutex>
 #include <set>
-#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -14,6 +15,7 @@
 
 namespace dlvr {
 
+// Its copies are one directory, which any thread may use.
 class LoanDirectory {
  public:
   struct Copy {
@@ -21,23 +23,28 @@ class LoanDirectory {
     double bytes = 0;
   };
 
-  void add_lender(HolderId holder) { lenders_.insert(holder); }
-  bool lends(HolderId holder) const { return lenders_.contains(holder); }
+  void add_lender(HolderId holder);
+  bool lends(HolderId holder) const;
 
   // 0 bytes end the loan.
   void note(HolderId holder, BrickTag brick, double bytes);
-  std::span<const Copy> copies_of(BrickTag brick) const;
+  std::vector<Copy> copies_of(BrickTag brick) const;
 
   void forget(HolderId holder);
 
  private:
   static constexpr size_t kShards = 256;  // A table that grows moves all its entries at once.
 
-  void remove(HolderId holder, BrickTag brick);
+  struct Records {
+    void remove(HolderId holder, BrickTag brick);
 
-  std::set<HolderId> lenders_;
-  std::array<boost::unordered_flat_map<BrickTag, std::vector<Copy>>, kShards> copies_;
-  std::unordered_map<HolderId, boost::unordered_flat_set<BrickTag>> borrowed_;
+    std::mutex mutex;
+    std::set<HolderId> lenders;
+    std::array<boost::unordered_flat_map<BrickTag, std::vector<Copy>>, kShards> copies;
+    std::unordered_map<HolderId, boost::unordered_flat_set<BrickTag>> borrowed;
+  };
+
+  std::shared_ptr<Records> records_ = std::make_shared<Records>();
 };
 
 }  // namespace dlvr

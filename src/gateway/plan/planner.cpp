@@ -31,8 +31,17 @@ void calibrate(UnitCosts& costs, const Seconds& predicted, const Seconds& found)
 
 PassPlan Planner::plan(const Cuts& cuts, const PassTerms& terms) const {
   std::vector<HolderModel> holders = fleet_.holders();
-  Assigner assigner(ranked_view_, timestep_, fleet_, holders, terms.seed, cuts.is_coarsest() ? 1 : bias_.effort);
+  Assigner assigner(ranked_view_, timestep_, fleet_, holders, terms.seed, effort_bias_for(cuts));
   return cover(assigner, cuts, terms);
+}
+
+void Planner::write_tasks(PassPlan& plan) const {
+  std::vector<HolderModel> none;
+  const Assigner assigner(ranked_view_, timestep_, fleet_, none, 0, effort_bias_for(plan.cuts));
+  for (auto& [estimate, sharing, risky] : plan.assignments) {
+    const auto levels = assigner.levels_of(estimate);
+    for (Share& share : sharing.shares) share.task = std::make_shared<Task>(assigner.task_for(estimate, levels, share));
+  }
 }
 
 double Planner::error_of(const Cuts& cuts) const {
@@ -141,6 +150,7 @@ std::optional<PassPlan> Planner::plan_better(double error, const Tariff& tariff,
   for (int trial = 1; trial <= kMostTrials && choice.loss <= tariff.harm(error); ++trial) {
     const RayGrid grid = choice.cuts.grid;
     PassPlan plan = this->plan(choice.cuts, pass);
+    if (pass.stop.stop_requested()) break;
     plan.trials = trial;
     const std::optional<Rank> late = first_too_late(plan, pass);
     spdlog::debug(

@@ -15,6 +15,8 @@ class Planner {
       : ranked_view_(ranked_view), timestep_(timestep), fleet_(fleet), bias_(bias), bits_(std::move(bits)) {}
 
   PassPlan plan(const Cuts& cuts, const PassTerms& terms) const;
+  // Writes each share's task, which takes as long as it has blocks.
+  void write_tasks(PassPlan& plan) const;
   // The best grid, bits and cuts that the tariff allows and the holders can meet, if they are worth replacing a picture
   // with this error.
   std::optional<PassPlan> plan_better(double error, const Tariff& tariff, RayGrid densest, RayGrid sparsest,
@@ -32,6 +34,7 @@ class Planner {
   Seconds demand_of_full_detail() const;
 
  private:
+  double effort_bias_for(const Cuts& cuts) const { return cuts.is_coarsest() ? 1 : bias_.effort; }
   CutTerms cut_terms(const Tariff& tariff) const;
   CutChoice choose(const CutTerms& terms) const;
   double risk_of(const PassPlan& plan, const PassTerms& terms) const;

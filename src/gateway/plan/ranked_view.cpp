@@ -69,6 +69,9 @@ RankedView::RankedView(const BlockTree& tree, const Camera& camera, Ranking rank
   std::vector<TreeBox> boxes;
   boxes.reserve(ranking_.size());
   for (const RankedBlock& block : ranking_) {
+    rows_.ids.push_back(block.id);
+    rows_.parts.push_back(block.part);
+    rows_.scores.push_back(block.score);
     const TreeBox leaf = tree.leaf(block.id);
     boxes.push_back(block.part == kWholeBlock ? leaf : leaf.octant(block.part));
   }

@@ -62,6 +62,13 @@ class RankedView {
     std::array<Layers, kLevels> added{};
   };
 
+  // The ranking as a manifest has it.
+  struct Rows {
+    std::vector<BlockId> ids;
+    std::vector<Part> parts;
+    std::vector<float> scores;
+  };
+
   RankedView(const BlockTree& tree, const Camera& camera, Ranking ranking, Style style = 0, size_t style_bytes = 0,
              Size pixels = {});
   // Ranks the view, as Ranker::rank does.
@@ -71,6 +78,7 @@ class RankedView {
   // Of its transfer function, which each holder is sent once.
   size_t style_bytes() const { return style_bytes_; }
   const Ranking& ranking() const { return ranking_; }
+  const Rows& rows() const { return rows_; }
   std::span<const Entry> entries(const Piece& piece) const {
     return std::span(entries_).subspan(piece.begin, piece.size());
   }
@@ -111,6 +119,7 @@ class RankedView {
 
   BlockTree tree_;
   Ranking ranking_;
+  Rows rows_;
   Style style_;
   size_t style_bytes_;
   Size pixels_;

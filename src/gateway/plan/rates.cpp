@@ -42,6 +42,12 @@ const std::shared_ptr<Rates>& RateBook::find(Style style) const {
   return found == recent_.end() ? by_kind_[style >> kStyleKindShift] : found->second;
 }
 
+RateBook RateBook::with_own(Style style) const {
+  RateBook book = *this;
+  book.recent_ = {{style, std::make_shared<Rates>(*find(style))}};
+  return book;
+}
+
 void RateBook::meet(Style style) {
   std::shared_ptr<Rates> rates = find(style);
   if (rates == by_kind_[style >> kStyleKindShift]) {

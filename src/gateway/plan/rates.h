@@ -59,6 +59,9 @@ class RateBook {
   void meet(Style style);
   std::shared_ptr<const Rates> of(Style style) const { return find(style); }
 
+  // A copy of a book shares its rates. This one has that style's apart.
+  RateBook with_own(Style style) const;
+
   struct Outcome {
     double effort = 0, effort_expected = 0, bytes = 0, pixels = 0;
   };

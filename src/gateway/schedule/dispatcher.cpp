@@ -62,8 +62,8 @@ Dispatcher::Dispatcher(PassContext& frame, double effort_bias, bool is_sketch)
       is_sketch_(is_sketch),
       assigner_(ranked_view_, frame.timestep, fleet_, fleet_.holders(), frame.seed, effort_bias) {}
 
-DrawingId Dispatcher::add(const PieceEstimate& estimate) {
-  drawings_.push_back({estimate, assigner_.levels_of(estimate)});
+DrawingId Dispatcher::add(const PieceEstimate& estimate, std::shared_ptr<const std::vector<Level>> levels) {
+  drawings_.push_back({estimate, levels ? std::move(levels) : assigner_.levels_of(estimate)});
   return drawings_.size() - 1;
 }
 
@@ -80,7 +80,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
   Drawing& drawing = drawings_[id];
   const bool is_first = drawing.attempts.empty() && !is_hedge;
   for (const Share& share : sharing.shares) {
-    Task task = assigner_.task_for(drawing.estimate, drawing.levels, share);
+    Task task = share.task ? std::move(*share.task) : assigner_.task_for(drawing.estimate, drawing.levels, share);
     if (frame_.timestep.colours && !task.region) {
       const bool doubts_own = std::ranges::count(drawing.doubt_colours, share.by.holder) > 0;
       frame_.colour_sources.add_lenders(fleet_, *frame_.timestep.colours, share.by.holder, doubts_own, task);

@@ -101,7 +101,8 @@ class Dispatcher {
   int pass() const { return pass_of(first_task_); }
   bool has_ordered(TaskId task) const { return task - first_task_ < attempts_.size(); }
 
-  DrawingId add(const PieceEstimate& estimate);
+  // It works out the levels unless they are given.
+  DrawingId add(const PieceEstimate& estimate, std::shared_ptr<const std::vector<Level>> levels = nullptr);
   // The same for a part of a piece, which shares what went wrong with the whole.
   DrawingId add_part(const Piece& part, DrawingId whole);
   // Sends it, and books its holders.

@@ -64,6 +64,7 @@ bool FrameHandle::give(const GivenPicture& given, Png png, Time now) {
   if (!delivery.has_png(frame_.id) && !is_last_hope && !delivery.make_room(frame_.id, png.bytes, now)) return false;
   if (!delivery.put(frame_.id, std::move(png), source, now)) return false;
   frame_.trial.reset();
+  frame_.applicant.reset();
   stream().last_view = frame_.request.view;
   stream().last_bias = given.bias;
   if (frame_.work) {
@@ -87,6 +88,7 @@ void FrameHandle::draw_on(std::shared_ptr<const RankedView> ranked_view, const G
   frame_.work->adopt(given.picture, now);
   scheduler_.refine(frame_, now);
   scheduler_.advance(frame_, now);
+  scheduler_.begin_plans(now);
 }
 
 GivenPicture FrameHandle::composed(Picture picture, Png png, Time now) {

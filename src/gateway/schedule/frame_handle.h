@@ -37,6 +37,8 @@ class FrameHandle {
   bool is_outdated() const { return scheduler_.is_outdated(frame_); }
   // Whether it may yet draw a better picture, with a whole share of the fleet.
   bool is_drawing() const;
+  // Whether its sketch is being planned, so that it is about to draw or to be refused.
+  bool is_applying() const { return frame_.applicant != nullptr; }
   // Whether any block in view has no holder left.
   bool has_lost_blocks(const Ranking& ranking) const;
   std::set<std::string> failed_holders() const;
@@ -48,6 +50,7 @@ class FrameHandle {
   // Holders could not draw its view in this time. Refuses it, unless it has clearly more. Tells whether it has.
   bool refuse_unless_it_has_over(Duration time, Time now);
   // Makes this the PNG that it keeps, unless its way out does not allow that. None of its own may be in the making.
+  // It then applies no longer.
   bool give(const GivenPicture& given, Png png, Time now);
   // Shows that PNG as a preview, and keeps time for a larger one.
   void expect_better(Time now);

@@ -11,92 +11,59 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The sketches of frames that can wait may be this long together ahead of other sketches, and ahead of others' detail.
-constexpr double kLightSketchSeconds = 0.05, kHeavySketchSeconds = 0.25;
-// A second tab or thread is no flood. So this many of a user's further sketches are urgent too.
-constexpr int kMostFurtherSketches = 2;
 constexpr double kWeightOfHoles = 100;
 constexpr Duration kShortestReplan = 100ms;
-// A fleet with less waiting than this has nothing else to do.
-constexpr double kIdleBacklogSeconds = 0.015;
 // Only a backlog that lasts raises the price of holders so far.
 constexpr double kLogPriceOfSpareTime = 4;
-// Prices swing by so much from one moment to the next. A frame that asks again and again would buy a whole new pass in
-// the first dip, late, and mostly lose it.
-constexpr double kPriceOfDrawingAgain = 10;
 constexpr TaskId kMostPasses = 100;
-// In error, or 0.2 dB. Two plans for one view differ by as much by chance.
-constexpr double kClearGain = 1.05;
 
 }  // namespace
 
-FrameWork::FrameWork(PassContext context, const SchedulePolicy& policy, Terms terms)
+FrameWork::FrameWork(PassContext context, const SchedulePolicy& policy, FrameTerms terms)
     : frame_(std::move(context)),
       policy_(policy),
       terms_(std::move(terms)),
-      planner_(*frame_.ranked_view, frame_.timestep, frame_.fleet, terms_.bias, terms_.bits) {}
+      chooser_(*frame_.ranked_view, frame_.timestep, frame_.fleet, frame_.times, policy_, terms_, frame_.seed) {}
 
-RayGrid FrameWork::sparsest() const {
-  const RayGrid most = terms_.every_ray ? 0 : frame_.ranked_view->sparsest_grid();
-  return policy_.one_grid || policy_.one_level ? std::min(policy_.one_grid.value_or(0), most) : most;
+FrameWork::~FrameWork() { drop_plan(); }
+
+void FrameWork::want(PlanKind kind, Planning::Choose choose) {
+  drop_plan();
+  wanted_ = kind;
+  choose_ = std::move(choose);
 }
 
-PassPlan FrameWork::plan_sketch(Time now) const {
-  const bool is_flood = terms_.others > (terms_.is_patient ? 0 : kMostFurtherSketches);
-  const PassTerms terms = terms_for(is_flood ? background(now) : Priority::urgent, now);
-  Cuts cuts = Cuts::all_at(policy_.one_level.value_or(kCoarsest));
-  cuts.grid = policy_.one_grid ? sparsest() : std::min(frame_.ranked_view->sketch_grid(), sparsest());
-  cuts.bits = terms_.bits.for_sketch(planner_.error_of(cuts));
-  PassPlan plan = planner_.plan(cuts, terms);
-  if (cuts.grid < sparsest() && now + 2 * time_needed(plan, now) + FrameTimes::kHiccup > frame_.times.finish) {
-    cuts.grid = sparsest();
-    plan = planner_.plan(cuts, terms);
-  }
-  const auto seconds_with = [&](Priority priority) {
-    return std::ranges::max(plan.demand) + std::ranges::max(frame_.fleet.backlog(priority, now));
-  };
-  if (!terms_.is_patient || is_flood || frame_.times.is_hurried() ||
-      seconds_with(Priority::urgent) < kLightSketchSeconds)
-    return plan;
-  if (seconds_with(Priority::pressing) >= kHeavySketchSeconds) {
-    PassPlan patient = planner_.plan(cuts, terms_for(background(now), now));
-    if (now + time_needed(patient, now) <= frame_.times.finish) return patient;
-  }
-  return planner_.plan(cuts, terms_for(Priority::pressing, now));
+void FrameWork::drop_plan() {
+  if (planning_) planning_->cancel();
+  planning_.reset();
+  wanted_.reset();
 }
 
-// A frame may be refused once level 3 with every ray does not fit, or twice that if it asks for every ray. So its
-// own work has a margin of up to two, as far as that allows.
-double FrameWork::margin_for(RayGrid grid) const {
-  const auto& efforts = frame_.ranked_view->marks().back().effort;
-  const double dearer = (efforts[0][kCoarsest] + 1) / (efforts[grid][kCoarsest] + 1);
-  return terms_.every_ray ? 2 : std::clamp(dearer, 1.0, 2.0);
+void FrameWork::want_sketch() {
+  want(PlanKind::sketch, [](const PassChooser& chooser, Time now) { return PassChoice{chooser.sketch(now)}; });
 }
 
-Duration FrameWork::time_needed(const PassPlan& sketch, Time now) const {
-  if (sketch.assignments.empty()) return {};
-  const FleetModel& fleet = frame_.fleet;
-  Duration trip{};
-  double own_s = 0;
-  for (const Assignment& assignment : sketch.assignments) {
-    for (const Share& share : assignment.sharing.shares) {
-      trip = std::max(trip, fleet.holders()[share.by.holder].round_trip);
-      // What a starved holder reports has a margin already.
-      if (fleet.holders()[share.by.holder].is_starved) continue;
-      own_s = std::max({own_s, std::ranges::max(sketch.demand), share.seconds + share.disk_seconds});
-    }
+std::shared_ptr<Planning> FrameWork::begin_planning(Time now) {
+  FrameTerms terms = terms_;
+  terms.bias = bias();
+  if (wanted_ == PlanKind::finer) {
+    choose_ = [from = Refinement{shown(), densest_, given_up_, too_much_}](const PassChooser& chooser, Time at) {
+      return chooser.finer(from, at);
+    };
+    was_loaded_ |= frame_.fleet.prices.is_contended();
   }
-  // Other gateways admit frames at the same time, which this one cannot see yet. The fuller the queues, the more.
-  const Seconds backlog = fleet.backlog(sketch.priority, now);
-  // A sketch passes the finer work, so that work's delays alone never get a frame refused.
-  const double most_hidden_s =
-      std::max(fleet.hidden_sketch_wait_s(), to_seconds(frame_.times.finish - frame_.times.arrived) / 3);
-  const double holders_s = to_seconds(sketch.finish - now - trip) +
-                           std::max(fleet.queued_s(sketch.priority, now), backlog[kDisks]) +
-                           std::max(fleet.link.queue_s(now), std::min(fleet.hidden_wait_s(), most_hidden_s));
-  const double all_s = std::max({holders_s, backlog[kGatewayLink] + sketch.demand[kGatewayLink],
-                                 fleet.tuning.overshoot * (backlog[kGatewayLoop] + sketch.demand[kGatewayLoop])});
-  return trip + from_seconds(all_s + (margin_for(sketch.cuts.grid) - 1) * own_s + fleet.link.filler_s(now));
+  return planning_ = std::make_shared<Planning>(wanted_.value(), choose_, frame_, policy_, std::move(terms), now);
+}
+
+std::optional<PassPlan> FrameWork::end_planning(Time now) {
+  PassChoice choice = std::exchange(planning_, nullptr)->take_choice(frame_.fleet, now);
+  if (std::exchange(wanted_, std::nullopt) == PlanKind::sketch) return std::move(choice.plan);
+  if (choice.too_much && std::exchange(given_up_, std::nullopt)) too_much_ = choice.too_much;
+  // A picture that has come meanwhile has asked already.
+  if (choice.asks_again && !refine_at_) refine_at_ = now + std::max(kShortestReplan, (frame_.times.finish - now) / 16);
+  const bool is_of_use =
+      choice.plan && now < frame_.times.rescue() && chooser_.is_worth_drawing(choice.plan->cuts, shown());
+  return is_of_use ? std::move(choice.plan) : std::nullopt;
 }
 
 void FrameWork::begin_sketch(PassPlan sketch, Time now) {
@@ -108,12 +75,12 @@ void FrameWork::begin_sketch(PassPlan sketch, Time now) {
   const bool has_twins = sketch.priority == Priority::urgent && (is_short || has_spare_time) &&
                          std::ranges::max(sketch.demand) < fleet.tuning.twins / 10;
   sketch_.emplace(frame_, std::move(sketch),
-                  Pass::Terms{policy_.hedges, planner_.error_of(sketch_cuts_), 1, true, has_twins}, now);
+                  Pass::Terms{policy_.hedges, chooser_.planner().error_of(sketch_cuts_), 1, true, has_twins}, now);
   sketch_->tick(now);
 }
 
 std::optional<Duration> FrameWork::failing_sketch() const {
-  if (kept_ || !sketch_ || sketch_cuts_.grid < sparsest() || !sketch_->is_failing()) return std::nullopt;
+  if (kept_ || !sketch_ || sketch_cuts_.grid < chooser_.sparsest() || !sketch_->is_failing()) return std::nullopt;
   return sketch_->duration();
 }
 
@@ -122,7 +89,7 @@ bool FrameWork::is_sketch_overdue(Time now) const {
 }
 
 bool FrameWork::is_sketch_behind(Duration limit, Time now) const {
-  return sketch_ && margin_for(sketch_cuts_.grid) * (now - frame_.times.arrived) > limit && sketch_->is_behind(now);
+  return sketch_ && chooser_.margin_for(sketch_cuts_.grid) * (now - frame_.times.arrived) > limit && sketch_->is_behind(now);
 }
 
 void FrameWork::withdraw_sketch(Time now) {
@@ -130,71 +97,36 @@ void FrameWork::withdraw_sketch(Time now) {
   sketch_.reset();
 }
 
+void FrameWork::begin_no_more() {
+  refine_from_ = Time::max();
+  refine_at_.reset();
+  if (wanted_ == PlanKind::finer) drop_plan();
+}
+
+void FrameWork::cancel_all() {
+  sketch_.reset();
+  finer_.reset();
+  drop_plan();
+}
+
 void FrameWork::stop_refining() {
   begin_no_more();
   finer_.reset();
 }
 
-double FrameWork::error_now() const {
-  return error_of(kept_.value_or(Shown{sketch_cuts_})) - (kept_ ? kept_->error_of_holes : 0);
-}
-
-bool FrameWork::is_worth_drawing(const Cuts& cuts, const Shown& shown) const {
-  if (!shown.is_adopted && (cuts.ends != shown.cuts.ends || cuts.grid != shown.cuts.grid)) return true;
-  const bool has_full_detail = cuts.grid == 0 && cuts.bits == kEveryBit && cuts.level(ranking().size() - 1) == 0;
-  if (!shown.is_adopted && cuts.bits <= shown.cuts.bits) return false;
-  return has_full_detail || kClearGain * (planner_.error_of(cuts) + 1) < error_of(shown) + 1;
-}
-
-std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
-  const FleetModel& fleet = frame_.fleet;
-  const FrameTimes& times = frame_.times;
+void FrameWork::want_pass(RayGrid densest, Time now) {
   refine_at_.reset();
-  densest_ = policy_.one_grid ? sparsest() : std::min(densest, sparsest());
-  const Shown now_shown = kept_.value_or(Shown{sketch_cuts_});
-  const bool has_all =
-      ranking().empty() || (now_shown.cuts.level(ranking().size() - 1) == 0 && now_shown.cuts.grid <= densest_ &&
-                            now_shown.cuts.bits >= terms_.bits.most());
-  if (has_all || policy_.one_level || now >= times.rescue() || frame_.passes >= kMostPasses) return std::nullopt;
-
-  // After another frame's picture, it plans what it would have drawn alone.
-  const double error = now_shown.is_adopted ? std::max(error_now(), planner_.error_of({})) : error_now();
-  const auto plan_at = [&](Priority priority, bool is_free) -> std::optional<PassPlan> {
-    const double time_s = to_seconds(times.safe(now) - now);
-    Tariff tariff = fleet.tariff(priority, time_s, to_seconds(times.finish - times.arrived), terms_.others > 0, now);
-    if (is_free) tariff.price = {};
-    if (fleet.prices.is_contended() && !now_shown.cuts.is_coarsest()) {
-      for (double& price : tariff.price) price *= kPriceOfDrawingAgain;
-    }
-    if (too_much_) {
-      const Resource scarce = (*too_much_)[kDisks] > (*too_much_)[kHolders] ? kDisks : kHolders;
-      tariff.room[scarce] = std::min(tariff.room[scarce], (*too_much_)[scarce] / 2);
-    }
-    std::optional<PassPlan> plan = planner_.plan_better(error, tariff, densest_, sparsest(), terms_for(priority, now));
-    return plan && is_worth_drawing(plan->cuts, now_shown) ? std::move(plan) : std::nullopt;
-  };
-  // A frame that is alone takes all the detail that fits, behind any that may come. An interactive one first buys what
-  // is worth its price, to fall back on.
-  const bool is_uncontended = !fleet.prices.is_contended();
-  const bool is_alone = is_uncontended && fleet.backlog(Priority::normal, now)[kHolders] < kIdleBacklogSeconds;
-  const bool is_free =
-      terms_.full_detail || (is_uncontended && terms_.is_patient) || (is_alone && !now_shown.cuts.is_coarsest());
-  const bool yields = terms_.is_patient || terms_.others > 0 || is_free;
-  std::optional<PassPlan> plan = plan_at(yields ? background(now) : Priority::normal, is_free);
-  if (!plan && is_alone && !is_free) plan = plan_at(background(now), true);
-  was_loaded_ |= !is_uncontended;
-
-  // A frame that looks poor waits for the load to pass, or for its voxels to be read. A lone frame's own work may still
-  // count in the holders' backlog.
-  if (plan || now_shown.cuts.is_coarsest() || error_now() > fleet.tuning.poor || terms_.full_detail ||
-      (is_uncontended && !is_alone))
-    refine_at_ = now + std::max(kShortestReplan, (times.finish - now) / 16);
-  return plan;
+  densest_ = policy_.one_grid ? chooser_.sparsest() : std::min(densest, chooser_.sparsest());
+  const Cuts cuts = shown().cuts;
+  const bool has_all = ranking().empty() || (cuts.level(ranking().size() - 1) == 0 && cuts.grid <= densest_ &&
+                                             cuts.bits >= terms_.bits.most());
+  if (!has_all && !policy_.one_level && now < frame_.times.rescue() && frame_.passes < kMostPasses)
+    want(PlanKind::finer, {});
 }
 
 void FrameWork::begin_pass(PassPlan plan, Time now) {
   const Pass::Terms terms{.hedges = policy_.hedges,
-                          .error = planner_.error_of(plan.cuts),
+                          .error = chooser_.planner().error_of(plan.cuts),
                           .effort_bias = plan.cuts.is_coarsest() ? 1 : bias().effort,
                           .full_detail = terms_.full_detail};
   finer_.emplace(frame_, std::move(plan), terms, now);
@@ -234,18 +166,21 @@ void FrameWork::tick(Time now) {
   }
   if (now >= times.finish) return;
   const bool has_time = times.finish - now > now - times.arrived;
-  if (sketch_ && sketch_cuts_.grid < sparsest() && has_time && sketch_->is_failing()) {
+  if (sketch_ && sketch_cuts_.grid < chooser_.sparsest() && has_time && sketch_->is_failing()) {
     const Priority priority = sketch_->plan().priority;
     withdraw_sketch(now);
-    begin_sketch(planner_.plan({.grid = sparsest(), .bits = sketch_cuts_.bits}, terms_for(priority, now)), now);
+    if (wanted_ == PlanKind::finer) refine_at_ = now;
+    want(PlanKind::sketch, [bits = sketch_cuts_.bits, priority](const PassChooser& chooser, Time at) {
+      return PassChoice{chooser.sparsest_sketch(bits, priority, at)};
+    });
   }
   // To mend such a pass would flood holders with retries, and keep them from others' sketches.
   if (finer_ && finer_->is_failing()) {
     spdlog::debug("gave up a pass: {}", finer_->summary(now));
-    too_much_ = planner_.plan(finer_->plan().cuts, terms_for(Priority::normal, now)).demand;
+    given_up_ = finer_->plan().cuts;
     finer_.reset();
     // Holders that have slowed down so much would spend the sketch's time on the orders alone.
-    if (kept_ || !sketch_) refine_at_ = now;
+    if (kept_ || !has_sketch_to_come()) refine_at_ = now;
   }
   for (auto* pass : {&sketch_, &finer_}) {
     if (*pass) (*pass)->tick(now);
@@ -257,18 +192,19 @@ void FrameWork::tick(Time now) {
 // hole than its error says.
 bool FrameWork::is_better(const Picture& picture, const std::optional<Shown>& than) const {
   if (!picture.is_excused || !than) return picture.is_excused;
-  const double gain = error_of(*than) - error_of({picture.cuts, picture.added_error});
+  const double gain = chooser_.error_of(*than) - chooser_.error_of({picture.cuts, picture.added_error});
   if (picture.has_holes != than->has_holes) return than->has_holes;
   return gain >= 0 && picture.error_of_holes <= than->error_of_holes + std::max(kUnseenError, gain / kWeightOfHoles);
 }
 
 std::optional<Picture> FrameWork::take_picture(Time now) {
   if (taken_) return std::nullopt;
-  const bool has_overtime = !kept_ && sketch_ && now >= frame_.times.finish &&
-                            now < frame_.times.finish + FrameTimes::kOvertime && sketch_->is_being_drawn();
+  const Time heard = frame_.fleet.heard_until(now);
+  const bool has_overtime = !kept_ && sketch_ && heard >= frame_.times.finish &&
+                            heard < frame_.times.finish + FrameTimes::kOvertime && sketch_->is_being_drawn();
   const bool is_cut = !has_overtime && cut_at_ < frame_.times.last_cut() &&
-                      now >= std::clamp(cut_at_ + kShortestReplan / 2, frame_.times.finish, frame_.times.last_cut());
-  if (is_cut) cut_at_ = now;
+                      heard >= std::clamp(cut_at_ + kShortestReplan / 2, frame_.times.finish, frame_.times.last_cut());
+  if (is_cut) cut_at_ = heard;
   std::optional<Picture> sketch;
   if (sketch_ && (sketch_->is_over() || is_cut)) sketch = sketch_->picture(now);
   if (sketch && sketch->has_holes) spdlog::debug("a sketch has holes: {}", sketch->summary);
@@ -279,8 +215,8 @@ std::optional<Picture> FrameWork::take_picture(Time now) {
     Picture picture = finer_->picture(now);
     const auto rival =
         sketch ? Shown{sketch->cuts, sketch->added_error, sketch->error_of_holes, sketch->has_holes} : kept_;
-    const bool waits_for_sketch = picture.has_holes && sketch_ && !is_cut;
-    planner_.set_effort_bias(finer_->effort_bias());
+    const bool waits_for_sketch = picture.has_holes && has_sketch_to_come() && !is_cut;
+    chooser_.planner().set_effort_bias(finer_->effort_bias());
     if (finer_->is_over() && !waits_for_sketch) finer_.reset();
     if (!waits_for_sketch && is_better(picture, rival)) return hand_over(std::move(picture), false);
     if (!waits_for_sketch && (!finer_ || is_over()))
@@ -305,29 +241,32 @@ void FrameWork::note_png(bool is_kept, double ray_error, Time now) {
   const Shown shown = *std::exchange(taken_, std::nullopt);
   if (!is_kept) return;
   kept_ = shown;
-  if (!shown.is_sketch) too_much_.reset();
+  if (!shown.is_sketch) too_much_.reset(), given_up_.reset();
   if (shown.is_cut) {
-    sketch_.reset();
+    cancel_all();
     return stop_refining();
   }
-  if (shown.cuts.grid > 0 && !shown.has_holes && !shown.is_adopted && planner_.note_ray_error(shown.cuts, ray_error) &&
+  if (shown.cuts.grid > 0 && !shown.has_holes && !shown.is_adopted && chooser_.planner().note_ray_error(shown.cuts, ray_error) &&
       !shown.is_sketch)
     frame_.fleet.rates.observe_ray_error(frame_.ranked_view->style(), bias().ray_error);
-  if (!shown.is_sketch && !shown.has_holes) sketch_.reset();
+  if (!shown.is_sketch && !shown.has_holes) {
+    sketch_.reset();
+    if (wanted_ == PlanKind::sketch) drop_plan();
+  }
   if (refine_from_ != Time::max() && !(shown.is_sketch && finer_)) refine_at_ = std::max(now, refine_from_);
 }
 
 void FrameWork::adopt(const Picture& picture, Time now) {
   const bool is_last = picture.has_timeouts || !picture.manifest.limited_by;
   taken_ = {picture.cuts, picture.added_error, picture.error_of_holes, picture.has_holes, false, is_last, true};
-  if (finer_ && !picture.has_holes && !is_worth_drawing(finer_->plan().cuts, *taken_)) finer_.reset();
+  if (finer_ && !picture.has_holes && !chooser_.is_worth_drawing(finer_->plan().cuts, *taken_)) finer_.reset();
   note_png(true, 0, now);
   kept_->is_adopted = picture.manifest.events.empty();  // Otherwise it is this frame's own try, too.
 }
 
 bool FrameWork::is_over() const {
   if (taken_) return false;
-  if (!sketch_ && !finer_) return !refine_at_;
+  if (!sketch_ && !finer_ && !wanted_) return !refine_at_;
   return cut_at_ >= frame_.times.last_cut();
 }
 
@@ -339,17 +278,18 @@ static bool lacks_holders(const PassContext& frame) {
   Time heard;
   for (const HolderModel& holder : holders) heard = std::max(heard, holder.last_heard);
   const bool is_link_free = !frame.fleet.link.is_full(heard) && !frame.fleet.link.is_congested(heard);
-  const auto has_failed = [&](HolderId id) {
-    if (id >= holders.size()) return true;
-    const HolderModel& holder = holders[id];
+  const auto has_failed = [&](const HolderModel& holder) {
     const bool has_missed_heartbeat = is_link_free && holder.unconfirmed_from < heard &&
                                       holder.last_heard + kMissedHeartbeat + holder.round_trip < heard;
     return holder.standing != Standing::well || holder.is_silent || has_missed_heartbeat;
   };
+  std::vector<uint8_t> have_failed(holders.size());
+  std::ranges::transform(holders, have_failed.begin(), has_failed);
+  const auto is_gone = [&](HolderId id) { return id >= have_failed.size() || have_failed[id]; };
   size_t copies = 0, lost = 0;
-  for (const RankedBlock& block : frame.ranked_view->ranking()) {
-    const auto& homes = (*frame.timestep.replicas)[block.id];
-    const size_t failed = std::ranges::count_if(homes, has_failed);
+  for (const BlockId block : frame.ranked_view->rows().ids) {
+    const auto& homes = (*frame.timestep.replicas)[block];
+    const size_t failed = std::ranges::count_if(homes, is_gone);
     if (failed == homes.size()) return true;
     copies += homes.size();
     lost += failed;
@@ -363,7 +303,7 @@ LimitedBy FrameWork::limited_by(const Manifest& manifest, RayGrid grid) const {
     return {"failed_holders"};
   if (lacked_places_) return {"gateway"};
   if (densest_ > 0 && grid == densest_) return {"link"};
-  const Seconds demand = planner_.demand_of_full_detail();
+  const Seconds demand = chooser_.planner().demand_of_full_detail();
   const std::array causes{was_loaded_ || frame_.fleet.prices.is_contended() ? "load" : "limit", "disk", "link",
                           "gateway"};
   return {causes[std::ranges::max_element(demand) - demand.begin()]};

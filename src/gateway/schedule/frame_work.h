@@ -2,32 +2,33 @@
 // one draws all of it again, for as long as a better picture is worth its price.
 #pragma once
 
-#include "gateway/plan/planner.h"
 #include "gateway/schedule/pass.h"
-#include "gateway/schedule/policy.h"
+#include "gateway/schedule/planning.h"
 
 namespace dlvr {
 
 class FrameWork {
  public:
-  struct Terms {
-    bool full_detail = false, every_ray = false;
-    bool is_patient = false;  // It can wait for interactive frames.
-    int others = 0;           // The frames of the same user that it comes behind.
-    ViewBias bias;            // As a view much like it has shown.
-    BitOptions bits = BitOptions();
-  };
+  FrameWork(PassContext context, const SchedulePolicy& policy, FrameTerms terms);
+  ~FrameWork();
+  FrameWork(const FrameWork&) = delete;
+  FrameWork& operator=(const FrameWork&) = delete;
 
-  FrameWork(PassContext context, const SchedulePolicy& policy, Terms terms);
-
-  const Terms& terms() const { return terms_; }
-  const ViewBias& bias() const { return planner_.bias(); }
+  const FrameTerms& terms() const { return terms_; }
+  const ViewBias& bias() const { return chooser_.planner().bias(); }
   const Ranking& ranking() const { return frame_.ranked_view->ranking(); }
 
-  // Books and sends nothing, so that the frame can still be refused.
-  PassPlan plan_sketch(Time now) const;
-  // What to allow for that sketch at this load.
-  Duration time_needed(const PassPlan& sketch, Time now) const;
+  // It has one plan made at a time. Planning books and sends nothing, so that the frame can still be refused.
+  void want_sketch();
+  bool wants_plan() const { return wanted_.has_value(); }
+  // The kind that waits for its turn.
+  std::optional<PlanKind> plan_to_begin() const { return planning_ ? std::nullopt : wanted_; }
+  std::shared_ptr<Planning> begin_planning(Time now);
+  bool awaits(const Planning& planning) const { return planning_.get() == &planning; }
+  // Once that has run. Nothing if no better picture is worth its price just now.
+  std::optional<PassPlan> end_planning(Time now);
+
+  Duration time_needed(const PassPlan& sketch, Time now) const { return chooser_.time_needed(sketch, now); }
   void begin_sketch(PassPlan sketch, Time now);
   // What it needs in all, if its holders have shown that it cannot be drawn in time with however few rays.
   std::optional<Duration> failing_sketch() const;
@@ -39,11 +40,11 @@ class FrameWork {
 
   // Lets it refine from `from` on if it has a picture, and from `anyway` on without.
   void allow_refining(Time from, Time anyway) { refine_from_ = from, refine_at_ = std::max(from, anyway); }
-  void begin_no_more() { refine_from_ = Time::max(), refine_at_.reset(); }
+  void begin_no_more();
   void stop_refining();
-  bool wants_pass(Time now) const { return !finer_ && !taken_ && refine_at_ && now >= *refine_at_; }
-  // Nothing if no better picture is worth its price just now.
-  std::optional<PassPlan> plan_pass(RayGrid densest, Time now);
+  bool is_pass_due(Time now) const { return !finer_ && !taken_ && !wanted_ && refine_at_ && now >= *refine_at_; }
+  // Unless it has all the detail that it can have, or no time.
+  void want_pass(RayGrid densest, Time now);
   void begin_pass(PassPlan plan, Time now);
 
   void take(HolderId holder, TaskResult result, Time now);
@@ -70,33 +71,24 @@ class FrameWork {
   std::optional<RayGrid> grid_of(TaskId task) const;
   // Its holders would report only later that it is gone, and it would get other frames refused meanwhile.
   void withdraw_sketch(Time now);
-  void cancel_all() { sketch_.reset(), finer_.reset(); }
+  void cancel_all();
   Outgoing take_outgoing() { return std::exchange(frame_.outgoing, {}); }
 
  private:
-  // What is remembered of a picture.
-  struct Shown {
-    Cuts cuts;
-    double added_error = 0, error_of_holes = 0;
-    bool has_holes = false, is_sketch = false, is_cut = false, is_adopted = false;
-  };
-
-  PassTerms terms_for(Priority priority, Time now) const {
-    return {priority, now, frame_.times.safe(now), frame_.times.finish, frame_.seed};
-  }
-  Priority background(Time now) const { return priority_when_due_in(frame_.times.finish - now, Priority::background); }
-  RayGrid sparsest() const;
-  double margin_for(RayGrid grid) const;
-  double error_of(const Shown& shown) const { return planner_.error_of(shown.cuts) + shown.added_error; }
-  double error_now() const;
+  void want(PlanKind kind, Planning::Choose choose);
+  void drop_plan();
+  bool has_sketch_to_come() const { return sketch_ || wanted_ == PlanKind::sketch; }
+  Shown shown() const { return kept_.value_or(Shown{sketch_cuts_}); }
   bool is_better(const Picture& picture, const std::optional<Shown>& than) const;
-  bool is_worth_drawing(const Cuts& cuts, const Shown& shown) const;
   Picture hand_over(Picture picture, bool is_sketch);
 
   PassContext frame_;
   const SchedulePolicy& policy_;
-  const Terms terms_;
-  Planner planner_;
+  const FrameTerms terms_;
+  PassChooser chooser_;
+  std::optional<PlanKind> wanted_;
+  Planning::Choose choose_;  // For that.
+  std::shared_ptr<Planning> planning_;
   std::optional<Pass> sketch_, finer_;  // While they are under way.
   Cuts sketch_cuts_;
   std::optional<Shown> kept_, taken_;  // The second while its PNG is being made.
@@ -104,7 +96,8 @@ class FrameWork {
   std::optional<Time> refine_at_;  // When to plan another pass, if ever.
   Time cut_at_;                    // When it last took a picture because its time was up.
   RayGrid densest_ = 0;
-  std::optional<Seconds> too_much_;  // The demand of a pass that it has just given up.
+  std::optional<Cuts> given_up_;  // These two are as in Refinement.
+  std::optional<Seconds> too_much_;
   bool was_loaded_ = false;          // It has had to pay for a pass.
   bool lacked_places_ = false;       // As in Pass.
 };

@@ -320,6 +320,7 @@ TEST_F(HolderFaults, AGatewayThatHasItselfStalledTakesNoGroupForSilent) {
   }
   request(std::nullopt);
   const size_t tasks = sent.size();
+  fleet.note_read(now);
   fleet.note_load(0, {}, now += 150ms);
   run_for(20ms, none_answers);
   EXPECT_EQ(sent.size(), tasks);

@@ -150,17 +150,6 @@ TEST_F(Overload, AFinerPassIsRecoveredFromAStalledHolderThatAlsoOwesTheSketch) {
   EXPECT_THAT(manifest.levels, Each(0));
 }
 
-TEST_F(Overload, ALaggingLoopDrawsOnlySoManyOfTheFramesThatItCannotRefuseInTime) {
-  others_ask(5, 60'000);
-  run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
-  lag(120ms, 10);
-  const FrameRequest late{.limit_ms = 2000, .view = {.width = 320, .height = 320, .camera = kTestCamera}};
-  for (int user = 0; user < 80; ++user)
-    scheduler.request(scheduler.open("", *this, now), late, timestep, 1, now - 300ms, now);
-  EXPECT_EQ(scheduler.frame_count(), 64);
-  EXPECT_EQ(std::ranges::count(kinds_for(1), Received::refusal), 21);
-}
-
 TEST_F(Overload, APassThatIsWidelyHandedBackNearTheEndSendsNoRetries) {
   request(1);
   run_for(1300ms, only_draw([](const SentTask& task) {

@@ -60,7 +60,7 @@ Pass::Pass(PassContext& frame, PassPlan plan, Terms terms, Time now)
   // Holders take tasks in the order given, so the risky ones go last and displace nothing.
   std::ranges::stable_sort(plan_.assignments, {}, &Assignment::risky);
   for (const auto& [estimate, sharing, risky] : std::exchange(plan_.assignments, {})) {
-    add_slot(dispatcher_.add(estimate));
+    add_slot(dispatcher_.add(estimate, sharing.levels()));
     dispatcher_.order(slots_.back().planned, sharing, false, now);
     if (sharing.shares.empty()) troubled_.insert(slots_.size() - 1);
   }
@@ -104,12 +104,9 @@ void Pass::lose(HolderId holder, Time now) {
 }
 
 void Pass::tick(Time now) {
-  // After a stall of its own, the gateway has yet to read what holders have sent.
-  if (now - std::exchange(ticked_, now) > 4 * kDoubtStep && now > begun_)
-    next_doubt_ = std::min(now + 2 * kDoubtStep, times_.last_chance());
-  if (now >= next_doubt_ && terms_.hedges) {
-    next_doubt_ = now + std::min(kDoubtStep, (times_.finish - times_.arrived) / 64);
-    for (const DrawingId id : dispatcher_.doubt_overdue(is_cheap_sketch(), rescue(), now)) note_change(id);
+  if (const Time heard = frame_.fleet.heard_until(now); heard >= next_doubt_ && terms_.hedges) {
+    next_doubt_ = heard + std::min(kDoubtStep, (times_.finish - times_.arrived) / 64);
+    for (const DrawingId id : dispatcher_.doubt_overdue(is_cheap_sketch(), rescue(), heard)) note_change(id);
     if (now >= times_.rescue() - (times_.finish - times_.rescue()) && plan_.priority == Priority::normal) insure(now);
     if (times_.last_joined) try_for_latecomers(now);
   }
@@ -454,11 +451,9 @@ Picture Pass::picture(Time now) const {
   Manifest& manifest = picture.manifest;
   manifest.fewer_rays = ranked_view.fewer_rays(plan_.cuts.grid);
   manifest.bits = plan_.cuts.bits;
-  for (const RankedBlock& block : ranked_view.ranking()) {
-    manifest.ids.push_back(block.id);
-    manifest.parts.push_back(block.part);
-    manifest.scores.push_back(block.score);
-  }
+  manifest.ids = ranked_view.rows().ids;
+  manifest.parts = ranked_view.rows().parts;
+  manifest.scores = ranked_view.rows().scores;
   manifest.levels.assign(manifest.ids.size(), kMissing);
 
   std::vector<const Drawing*> drawn;

@@ -102,7 +102,7 @@ class Pass {
   std::vector<SlotId> slot_of_;  // By DrawingId.
   std::set<SlotId> troubled_;    // Those with no drawing that can be counted on, the most important first.
   size_t open_slots_ = 0, insurances_left_ = 64;
-  Time ticked_, next_doubt_;
+  Time next_doubt_;
   double spent_s_ = 0;     // Of the fleet, on work that doubles other work.
   bool is_stuck_ = false;  // A piece that came back has no holder with any hope.
   bool lacks_places_ = false;

@@ -12,21 +12,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// While its loop takes this long to come round, even to plan a frame would make the others late. With only a few
-// frames, the lag is not their doing. It takes many for a refusal that would be late itself.
-constexpr Duration kUnbearableLag = 60ms;
-constexpr size_t kFewFrames = 4, kManyFrames = 64;
-
 constexpr std::array kCauses{"gateway", "holders", "link", "catalog"};
 
 }  // namespace
-
-std::optional<Shortfall> Scheduler::shortfall_on_arrival(const Frame& frame) const {
-  if (delivery_.lag() <= kUnbearableLag || frames_.size() <= kFewFrames ||
-      frame.request.limit_ms > kLongestInteractiveMs)
-    return std::nullopt;
-  return Shortfall{Shortfall::gateway, kLongestInteractiveMs * 1ms, {}, frames_.size() > kManyFrames};
-}
 
 std::optional<Shortfall> Scheduler::shortfall_before_work(const Frame& frame, Time now) const {
   if (delivery_.has_png(frame.id)) return std::nullopt;
@@ -50,8 +38,9 @@ std::optional<Shortfall> Scheduler::shortfall_at_work(const Frame& frame, Time n
   }
   // This is the last moment at which it can end without holes.
   const bool is_last_chance = delivery_.can_refuse(frame.id, now) && !delivery_.can_refuse(frame.id, now + 2 * kTick);
-  if (is_last_chance && work.is_sketch_overdue(now) &&
-      (age > limit || work.is_sketch_behind(limit, now) || work.sketch_lacks_receipts(now)))
+  const Time heard = fleet_.heard_until(now);
+  if (is_last_chance && work.is_sketch_overdue(heard) &&
+      (age > limit || work.is_sketch_behind(limit, heard) || work.sketch_lacks_receipts(heard)))
     return Shortfall{Shortfall::holders, age, age};
   return std::nullopt;
 }

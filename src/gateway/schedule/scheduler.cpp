@@ -76,7 +76,7 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   update_times(frame);
   frame.refine_from = stream.pace.note_request(arrived, frame.times.finish - arrived);
   stream.frames.push_back(frame.id);
-  if (!ends_for(frame, shortfall_on_arrival(frame), now)) start_if_due(frame, now);
+  start_if_due(frame, now);
 }
 
 // An outdated view that has begun and has shown nothing yet finishes its sketch, so that a dragging user sees pictures.
@@ -109,15 +109,16 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
 }
 
 // A frame that waits for interactive ones does not take their share.
-FrameWork::Terms Scheduler::terms_of(const Frame& frame, Style style) const {
+FrameTerms Scheduler::terms_of(const Frame& frame, Style style) const {
   const FrameRequest& request = frame.request;
-  FrameWork::Terms terms{request.full_detail, request.needs_every_ray(),
+  FrameTerms terms{request.full_detail, request.needs_every_ray(),
                          request.full_detail || request.limit_ms > kLongestInteractiveMs};
   const std::string& user = streams_.at(frame.stream).user;
   std::set<StreamId> others;
   for (const auto& [id, other] : frames_) {
-    if (user.empty() || other.stream == frame.stream || !other.work || streams_.at(other.stream).user != user) continue;
-    if (terms.is_patient || !other.work->terms().is_patient) others.insert(other.stream);
+    const FrameWork* work = other.any_work();
+    if (user.empty() || other.stream == frame.stream || !work || streams_.at(other.stream).user != user) continue;
+    if (terms.is_patient || !work->terms().is_patient) others.insert(other.stream);
   }
   terms.others = std::ssize(others);
   terms.bias.ray_error = fleet_.rates.of(style)->ray_error;
@@ -131,11 +132,11 @@ std::unique_ptr<FrameWork> Scheduler::make_work(Frame& frame, std::shared_ptr<co
   const Style style = ranked_view->style();
   fleet_.rates.meet(style);
   // Cancelled work is no load, and nor are its own stream's sketches.
-  const auto is_anothers = [&](const auto& other) { return other.second.work && other.second.stream != frame.stream; };
+  const auto is_anothers = [&](const auto& other) { return other.second.any_work() && other.second.stream != frame.stream; };
   const bool is_alone = now < abandoned_ + kCancelledWorkShows && std::ranges::none_of(frames_, is_anothers);
   if (streams_.at(frame.stream).pace.is_at_rest())
     fleet_.prices.note_arrival(is_alone ? Seconds() : fleet_.backlog(Priority::normal, now));
-  FrameWork::Terms terms = terms_of(frame, style);
+  FrameTerms terms = terms_of(frame, style);
   terms.bits = bit_options_for(frame.request, *ranked_view, policy_.one_bits);
   return std::make_unique<FrameWork>(
       PassContext{std::move(ranked_view), frame.timestep, frame.times, fleet_, totals_, seed_ + (frame.id << 16)},
@@ -146,14 +147,67 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   Frame* frame = find(id);
   if (!frame) return;
   note_timing("ranked frame={} blocks={}", id, ranked_view->ranking().size());
-  std::unique_ptr<FrameWork> work = make_work(*frame, std::move(ranked_view), now);
-  PassPlan sketch = work->plan_sketch(now);
+  frame->applicant = make_work(*frame, std::move(ranked_view), now);
+  frame->applicant->want_sketch();
+  queue_plan(*frame);
+  begin_plans(now);
+}
 
+void Scheduler::queue_plan(const Frame& frame) {
+  const FrameWork& work = *frame.any_work();
+  const std::optional<PlanKind> kind = work.plan_to_begin();
+  if (!kind) return;
+  const std::string& user = streams_.at(frame.stream).user;
+  plans_.add({*kind, work.terms().is_patient, frame.times.arrived, frame.id,
+              user.empty() ? fmt::format("#{}", frame.stream) : user});
+}
+
+void Scheduler::begin_plans(Time now) {
+  while (const std::optional<PlanQueue::Wish> wish = plans_.begin_next(now)) {
+    const Frame* frame = find(wish->frame);
+    FrameWork* work = frame ? frame->any_work() : nullptr;
+    if (work && work->plan_to_begin() == wish->kind) {
+      host_.plan(wish->frame, work->begin_planning(now));
+    } else {
+      plans_.end(wish->frame, wish->kind);
+    }
+  }
+}
+
+void Scheduler::planned(FrameId id, const Planning& planning, Time now) {
+  plans_.end(id, planning.kind());
+  Frame* frame = find(id);
+  FrameWork* work = frame ? frame->any_work() : nullptr;
+  if (work && work->awaits(planning)) {
+    std::optional<PassPlan> plan = work->end_planning(now);
+    if (frame->applicant) {
+      admit(*frame, std::move(plan).value(), now);
+    } else {
+      if (plan) begin_pass(*frame, planning.kind(), std::move(*plan), now);
+      if (std::exchange(frame->owes_preview, false)) delivery_.show(id);
+      advance(*frame, now);
+      deliver(now);
+    }
+  }
+  begin_plans(now);
+}
+
+void Scheduler::begin_pass(Frame& frame, PlanKind kind, PassPlan plan, Time now) {
+  if (kind == PlanKind::sketch) return frame.work->begin_sketch(std::move(plan), now);
+  if (!delivery_.hold(frame.id, plan.bytes)) return;
+  delivery_.expect_pass(frame.id, plan.cuts.grid, now);
+  update_times(frame);
+  frame.work->begin_pass(std::move(plan), now);
+}
+
+void Scheduler::admit(Frame& frame, PassPlan sketch, Time now) {
+  const FrameId id = frame.id;
+  std::unique_ptr<FrameWork> work = std::move(frame.applicant);
   // Its user's other frames may hold too much memory. One that can wait does, for up to half of its time.
   const bool is_held = delivery_.hold(id, sketch.bytes);
-  if (!is_held && work->terms().is_patient && now - frame->times.arrived < frame->times.finish - now) {
-    frame->has_started = false;
-    frame->not_before = now + 50 * kTick;
+  if (!is_held && work->terms().is_patient && now - frame.times.arrived < frame.times.finish - now) {
+    frame.has_started = false;
+    frame.not_before = now + 50 * kTick;
     return;
   }
   size_t lost_blocks = 0;
@@ -161,32 +215,32 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
     lost_blocks += assignment.sharing.shares.empty() ? assignment.estimate.piece.size() : 0;
   const Duration needed = work->time_needed(sketch, now);
   Duration lacking = delivery_.admit(id, work->ranking(), lost_blocks, sketch.cuts.grid, needed, now);
-  if (!is_held) lacking = std::max(lacking, frame->times.finish - now);
-  if (lacking > 0s && is_held && !policy_.one_level && streams_.at(frame->stream).frames.size() == 1) {
+  if (!is_held) lacking = std::max(lacking, frame.times.finish - now);
+  if (lacking > 0s && is_held && !policy_.one_level && streams_.at(frame.stream).frames.size() == 1) {
     const Duration for_larger = delivery_.time_for_larger_png(id);
     if (const std::optional<Time> end = delivery_.begin_trial(id, lacking, needed, now))
-      frame->trial = {*end, std::exchange(lacking, 0s) + for_larger};
+      frame.trial = {*end, std::exchange(lacking, 0s) + for_larger};
   }
   const Shortfall::Cause cause = needed > lacking ? Shortfall::holders : Shortfall::link;
-  if (ends_for(*frame, Shortfall{cause, lacking, needed}, now)) return;
-  frame->is_forced = lacking > 0s;
+  if (ends_for(frame, Shortfall{cause, lacking, needed}, now)) return;
+  frame.is_forced = lacking > 0s;
 
   Seconds demand = sketch.demand;
   demand[kGatewayLink] = std::max(demand[kGatewayLink], to_seconds(delivery_.time_on_outlet(id)));
-  streams_.at(frame->stream).pace.note_sketch(demand, fleet_.backlog(Priority::urgent, now), now);
-  update_times(*frame);
+  streams_.at(frame.stream).pace.note_sketch(demand, fleet_.backlog(Priority::urgent, now), now);
+  update_times(frame);
   // The sketch goes alone at first, since holders that have just slowed down would spend its time on the next pass's
   // orders and loans. A heavy or hurried one stays alone.
-  const Duration all = frame->times.finish - frame->times.arrived;
-  const bool stays_alone = from_seconds(sketch.demand[kHolders]) > all / 16 || frame->times.is_hurried();
+  const Duration all = frame.times.finish - frame.times.arrived;
+  const bool stays_alone = from_seconds(sketch.demand[kHolders]) > all / 16 || frame.times.is_hurried();
   const Duration head_start = stays_alone ? all : all / 8;
-  work->allow_refining(frame->refine_from, std::max(now + sketch.ordering, frame->times.arrived + head_start));
+  work->allow_refining(frame.refine_from, std::max(now + sketch.ordering, frame.times.arrived + head_start));
   work->begin_sketch(std::move(sketch), now);
-  if (is_outdated(*frame)) work->stop_refining();
-  frame->work = std::move(work);
-  send_orders(*frame);
-  refine(*frame, now);
-  advance(*frame, now);
+  if (is_outdated(frame)) work->stop_refining();
+  frame.work = std::move(work);
+  send_orders(frame);
+  refine(frame, now);
+  advance(frame, now);
 }
 
 void Scheduler::take(HolderId holder, TaskResult result, Time now) {
@@ -221,6 +275,7 @@ void Scheduler::tick(Time now) {
     }
   }
   deliver(now);
+  begin_plans(now);
 }
 
 // When most holders are far behind with sketches, the fleet is not what its last reports say. Passes that were planned
@@ -254,15 +309,10 @@ void Scheduler::update_times(Frame& frame) {
 
 void Scheduler::refine(Frame& frame, Time now) {
   const Time longest_wait = frame.times.arrived + (frame.times.finish - frame.times.arrived) / 3;
-  if (frame.trial || now < std::min(speeds_known_from_, longest_wait) || !frame.work->wants_pass(now)) return;
-  const TimedStep step("plan", frame.id);
+  if (frame.trial || now < std::min(speeds_known_from_, longest_wait) || !frame.work->is_pass_due(now)) return;
   const RayGrid densest = delivery_.expect_pass(frame.id, 0, now);
   update_times(frame);
-  std::optional<PassPlan> plan = frame.work->plan_pass(densest, now);
-  if (!plan || !delivery_.hold(frame.id, plan->bytes)) return;
-  delivery_.expect_pass(frame.id, plan->cuts.grid, now);
-  update_times(frame);
-  frame.work->begin_pass(std::move(*plan), now);
+  frame.work->want_pass(densest, now);
 }
 
 void Scheduler::advance(Frame& frame, Time now) {
@@ -294,6 +344,7 @@ void Scheduler::advance(Frame& frame, Time now) {
     work.cancel_all();
     delivery_.finish(frame.id);
   }
+  queue_plan(frame);
   send_orders(frame);
 }
 
@@ -315,9 +366,12 @@ void Scheduler::composed(FrameId id, Png png, Time now) {
   // A first picture does not wait for the next plan, unless that may show it to be the last.
   const bool is_first = frame->seq && !frame->is_shown && frame->composing.is_sketch;
   if (!is_first) refine(*frame, now);
-  if (is_kept && frame->seq && (is_first || delivery_.time_on_outlet(id) < kCheapPreview)) delivery_.show(id);
+  const bool shows = is_kept && frame->seq && (is_first || delivery_.time_on_outlet(id) < kCheapPreview);
+  frame->owes_preview = shows && !is_first && frame->work->wants_plan();
+  if (shows && !frame->owes_preview) delivery_.show(id);
   advance(*frame, now);
   deliver(now);
+  begin_plans(now);
 }
 
 void Scheduler::deliver(Time now) {

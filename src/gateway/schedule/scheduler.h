@@ -10,6 +10,7 @@
 #include "gateway/schedule/drag_pace.h"
 #include "gateway/schedule/frame_work.h"
 #include "gateway/schedule/frames.h"
+#include "gateway/schedule/plan_queue.h"
 
 namespace dlvr {
 
@@ -19,6 +20,8 @@ class SchedulerHost {
   virtual ~SchedulerHost() = default;
   // Answer with Scheduler::ranked.
   virtual void rank(FrameId frame, const View& view, const ReadyTimestep& timestep) = 0;
+  // Have it run, and answer with Scheduler::planned, even if the frame has ended.
+  virtual void plan(FrameId frame, std::shared_ptr<Planning> planning) = 0;
   virtual void order(HolderId holder, const Order& order) = 0;
   virtual void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) = 0;
   // Answer with Scheduler::composed.
@@ -63,6 +66,7 @@ class Scheduler {
                Time now);
 
   void ranked(FrameId frame, std::shared_ptr<const RankedView> ranked_view, Time now);
+  void planned(FrameId frame, const Planning& planning, Time now);
   // Its packed stripes must be well formed. Tell the link's model of it first.
   void take(HolderId holder, TaskResult result, Time now);
   // All that the holder was asked is lost. Update its standing first.
@@ -91,12 +95,16 @@ class Scheduler {
     Time not_before, refine_from;
     bool has_started = false;  // Until then it waits behind an older view of its stream, or for memory.
     bool is_shown = false;
+    bool owes_preview = false;  // Unless the plan that is being made shows its PNG to be the last.
     bool is_forced = false;  // It lacked time, but its refusal would have been late.
     std::optional<Trial> trial;
     Delivery::Source composing;
     std::array<std::shared_ptr<const Subject>, kRayGrids> subjects;  // Of the grids that it has used.
+    std::unique_ptr<FrameWork> applicant;  // While its first sketch is planned.
     std::unique_ptr<FrameWork> work;                                 // Once it has been admitted.
     std::stop_source ending;                                         // Stops whatever other threads are doing for it.
+
+    FrameWork* any_work() const { return work ? work.get() : applicant.get(); }
   };
   struct Stream {
     std::string user;
@@ -118,8 +126,12 @@ class Scheduler {
   }
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
-  FrameWork::Terms terms_of(const Frame& frame, Style style) const;
+  FrameTerms terms_of(const Frame& frame, Style style) const;
   std::unique_ptr<FrameWork> make_work(Frame& frame, std::shared_ptr<const RankedView> ranked_view, Time now);
+  void admit(Frame& frame, PassPlan sketch, Time now);
+  void begin_pass(Frame& frame, PlanKind kind, PassPlan plan, Time now);
+  void queue_plan(const Frame& frame);
+  void begin_plans(Time now);
   void update_times(Frame& frame);
   void sample_load(Time now);
   void refine(Frame& frame, Time now);
@@ -131,7 +143,6 @@ class Scheduler {
   void end(Frame& frame);
 
   // These are in refusals.cpp.
-  std::optional<Shortfall> shortfall_on_arrival(const Frame& frame) const;
   std::optional<Shortfall> shortfall_before_work(const Frame& frame, Time now) const;
   std::optional<Shortfall> shortfall_at_work(const Frame& frame, Time now) const;
   std::optional<Shortfall> shortfall_of_png(const Frame& frame, bool has_failed_trial, Time now) const;
@@ -145,6 +156,7 @@ class Scheduler {
   FleetModel fleet_;
   WorkTotals totals_;
   Delivery delivery_{[this] { return fleet_.link.bytes_per_s(); }};
+  PlanQueue plans_;
   std::map<StreamId, Stream> streams_;
   std::map<FrameId, Frame> frames_;
   uint64_t last_id_ = 0;

@@ -322,6 +322,7 @@ TEST_F(Endings, ALimitThatIsTooShortEvenForTheWayOutIsStillToldWhatTheSketchNeed
   run_for(20ms, none_answers);
   ASSERT_THAT(delivered, IsEmpty());
   scheduler.ranked(stream + 1, ranked_view, now);
+  settle();
   ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
   ranks = true;
   request(2, delivered[0].retry_limit_ms);

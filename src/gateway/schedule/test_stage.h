@@ -68,6 +68,12 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
     scheduler.take(task.holder, std::move(result), now);
   }
 
+  // Gives the scheduler the answers that a host may give only after its call has returned.
+  void settle() {
+    if (plans) std::ranges::move(std::exchange(held_plans_, {}), std::back_inserter(pending_));
+    for (; !pending_.empty(); pending_.pop_front()) pending_.front()();
+  }
+
   void kill(HolderId holder) {
     set_standing(scheduler.fleet(), holder, Standing::failed);
     scheduler.lose(holder, now);
@@ -132,17 +138,20 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   double ray_error = 0;          // What each picture shows.
   bool composes = true;
   bool ranks = true;
+  bool plans = true;  // Those that are asked for meanwhile are made once it is true again.
   std::vector<SentTask> sent;
   std::vector<Received> delivered;
 
  private:
-  // Gives the scheduler the answers that a host may give only after its call has returned.
-  void settle() {
-    for (; !pending_.empty(); pending_.pop_front()) pending_.front()();
-  }
-
   void rank(FrameId frame, const View&, const ReadyTimestep&) override {
     if (ranks) pending_.emplace_back([this, frame] { scheduler.ranked(frame, ranked_view, now); });
+  }
+
+  void plan(FrameId frame, std::shared_ptr<Planning> planning) override {
+    (plans ? pending_ : held_plans_).emplace_back([this, frame, planning] {
+      planning->run();
+      scheduler.planned(frame, *planning, now);
+    });
   }
 
   void order(HolderId holder, const Order& order) override {
@@ -216,7 +225,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   Duration time_to_ask() const override { return ask_time; }
   Duration time_to_drain() const override { return std::max(drained - now, Duration()); }
 
-  std::deque<std::function<void()>> pending_;
+  std::deque<std::function<void()>> pending_, held_plans_;
   std::vector<std::pair<Manifest, Time>> composed_;  // With its request's arrival. Each PNG begins with its index here.
 };
 

@@ -67,13 +67,14 @@ void Audience::offer(FrameId id, const std::shared_ptr<SharedPicture>& picture, 
     if (picture->is_lasting() && is_better(*picture, member.missed)) member.missed = picture;
     return;
   }
+  const bool was_applying = frame->is_applying();
   std::optional<Png> png = picture->png_for(*frame, from == member.leader ? member.joined : Time::max());
   if (!png || !frame->give(picture->given(), std::move(*png), now)) {
     // After a picture that was taken at another frame's deadline comes one at its own.
     member.goes_alone |= from == member.leader && !picture->given().source.has_timeouts;
     return;
   }
-  member.is_idle &= !picture->given().is_last();
+  member.is_idle = (member.is_idle || was_applying) && !picture->given().is_last();
   member.held = picture;
   member.has_news = true;
   served_ += !std::exchange(member.was_served, true);
@@ -116,7 +117,14 @@ bool Audience::follow(FrameId id, Time now) {
     member.joined = now;
     return true;
   }
-  return false;
+  const auto is_applying = [&](FrameId other) {
+    const std::optional<FrameHandle> frame = FrameHandle::of(scheduler_, other);
+    return frame && frame->is_applying();
+  };
+  for (const auto& [other_id, other] : members_) {
+    if (!member.awaited && other.span.stands_in_for(member.span) && is_applying(other_id)) member.awaited = other_id;
+  }
+  return is_applying(member.awaited);
 }
 
 // Its client becomes its first follower. Work for several users is on no one's share.

@@ -36,6 +36,7 @@ class Audience {
     bool is_idle = true;  // It has no work of its own, and wants a better picture.
     FrameId leader = 0;
     Time joined;              // That leader.
+    FrameId awaited = 0;      // A leader that was not yet admitted. It waits for only one.
     bool goes_alone = false;  // It could not have its leader's picture.
     bool was_served = false;
     bool has_news = false;                    // It has been given a picture since it last had one to show.

@@ -83,7 +83,7 @@ class Sharers : public ScriptedScheduler {
 
  private:
   void answer_calls() {
-    for (; !calls_.empty(); calls_.pop_front()) calls_.front()();
+    for (settle(); !calls_.empty(); calls_.pop_front(), settle()) calls_.front()();
   }
   void rank(FrameId frame, const View&, const ReadyTimestep&) override {
     calls_.emplace_back([this, frame, key = sharing_key(FrameHandle::of(scheduler, frame)->request())] {
@@ -137,6 +137,15 @@ TEST_F(Sharers, EqualRequestsAreDrawnOnceAndEachHasItsOwnManifest) {
     EXPECT_EQ(clients[n]->last().request.shorthand, dump(Json{{"camera", n}}));
     EXPECT_EQ(clients[n]->got.front().kind, n % 2 ? Received::preview : Received::final);
   }
+}
+
+TEST_F(Sharers, EqualRequestsThatComeWhileTheFirstIsPlannedAreDrawnOnce) {
+  plans = false;
+  const std::array clients{&ask(), &ask(), &ask()};
+  plans = true;
+  run(2s, all_draw);
+  EXPECT_EQ(frames_drawn(), 1);
+  for (const Client* client : clients) expect_full_detail(*client);
 }
 
 TEST_F(Sharers, ARecentPictureComesAtOnceWhateverTheLimit) {

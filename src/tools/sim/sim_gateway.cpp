@@ -14,9 +14,10 @@ namespace {
 
 // Measured on real gateways.
 constexpr double kRankSecondsPerBlock = 4e-7, kComposeSecondsPerPixel = 60e-9, kComposeSecondsPerByte = 4e-9;
-// Of the loop. A frame's share of a tick includes its planning.
+constexpr double kPlanSeconds = 2e-3;
+// Of the loop.
 constexpr double kLoadSeconds = 32e-6, kOrderSeconds = 70e-6, kResultSeconds = 40e-6, kResultSecondsPerByte = 1e-9;
-constexpr double kSketchSeconds = 2e-3, kTickSecondsPerFrame = 50e-6;
+constexpr double kSnapshotSeconds = 2e-4, kTickSecondsPerFrame = 50e-6;
 constexpr Duration kLoopMeasureInterval = std::chrono::milliseconds(100);
 constexpr double kSketchBytesPerPixel = 0.45, kPngBytesPerPixel = 0.75, kOrderBytes = 250, kTaskBytes = 120;
 
@@ -126,7 +127,14 @@ void SimGateway::rank(FrameId frame, const View& view, const ReadyTimestep& time
   }
   const Time ranked = workers_.use(1e-3 + kRankSecondsPerBlock * world_.geometry.block_count());
   world_.timeline.at(ranked, [this, frame, ranked_view = truth.ranked_view] {
-    on_loop(kSketchSeconds, [=, this] { scheduler_.ranked(frame, ranked_view, world_.timeline.now()); });
+    on_loop(0, [=, this] { scheduler_.ranked(frame, ranked_view, world_.timeline.now()); });
+  });
+}
+
+void SimGateway::plan(FrameId frame, std::shared_ptr<Planning> planning) {
+  planning->run();
+  world_.timeline.at(workers_.use(kPlanSeconds), [this, frame, planning] {
+    on_loop(kSnapshotSeconds, [=, this] { scheduler_.planned(frame, *planning, world_.timeline.now()); });
   });
 }
 

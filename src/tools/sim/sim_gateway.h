@@ -59,6 +59,7 @@ class SimGateway : private SchedulerHost {
   };
 
   void rank(FrameId frame, const View& view, const ReadyTimestep& timestep) override;
+  void plan(FrameId frame, std::shared_ptr<Planning> planning) override;
   void order(HolderId holder, const Order& order) override;
   void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) override;
   void compose(FrameId frame, Picture picture) override;
