@@ -8,6 +8,9 @@ const MIN_LIMIT_MS = 100;
 export const MOST_LIMIT_MS = 600000;
 const LEAST_PATIENCE_MS = 200;
 const RECONNECT_MS = 1000;
+// A refusal for want of time or room may be due to the race itself, so it waits for the other gateways that were asked.
+const PASSING_REASONS = ["no_time", "too_many_frames", "too_many_streams"];
+const LONGEST_WAIT_OF_REFUSAL_MS = 2000;
 /** @type {Notice} */
 const LATE = { status: "late", reason: "late", message: "no gateway answered in time" };
 /** @type {Notice} */
@@ -27,7 +30,9 @@ const BLOCKED = {
  * @property {FrameRequest} request
  * @property {number} askedAt
  * @property {boolean} ended
- * @property {number} [goneMs] How much of its limit had passed when it was last sent.
+ * @property {Map<WebSocket, number>} racers Those that may yet answer it, with how much of its limit had passed when
+ *   each was sent it.
+ * @property {Notice} [refusal] One that waits for those.
  * @property {number} [refusals] By gateways without the catalog.
  *
  * @typedef {object} Listener
@@ -55,6 +60,11 @@ export class Feed {
   #listener;
   /** @type {WebSocket | undefined} */
   #socket;
+  /**
+   * Those of earlier gateways, which may yet answer the newest request.
+   * @type {Set<WebSocket>}
+   */
+  #left = new Set();
   #url = "";
   #failuresInARow = 0;
   #hasWorked = false;
@@ -90,6 +100,7 @@ export class Feed {
     this.#listener = listener;
     this.#connect();
     gateways.closed.addEventListener("abort", () => {
+      this.#endRace();
       this.#asks.clear();
       this.#moveOn();
     });
@@ -97,11 +108,13 @@ export class Feed {
 
   /** @param {FrameRequest} request @param {number} spentMs Of its limit, before now. */
   ask(request, spentMs = 0) {
-    const ask = { seq: ++this.#seq, request, askedAt: performance.now() - spentMs, ended: false };
+    /** @type {Ask} */
+    const ask = { seq: ++this.#seq, request, askedAt: performance.now() - spentMs, ended: false, racers: new Map() };
+    this.#endRace();
     this.#forget((old) => deadlineOf(old) < ask.askedAt);
     this.#asks.set(ask.seq, ask);
     clearTimeout(this.#lateTimer);
-    const late = () => this.#fail(ask, this.#silence);
+    const late = () => this.#fail(ask, ask.refusal ?? this.#silence);
     // A frame that came in time may still be being decoded.
     this.#lateTimer = setTimeout(() => this.#inbox.then(late), untilLate(ask.askedAt, request.limit_ms));
     this.#timeSilence(ask);
@@ -152,15 +165,16 @@ export class Feed {
       this.#listener.connected(this.#url);
     };
     socket.onmessage = ({ data }) => {
-      const arrivedAt = (this.#heardAt = performance.now());
-      this.#answerDue = Infinity;
+      const arrivedAt = performance.now();
+      if (socket === this.#socket) [this.#heardAt, this.#answerDue] = [arrivedAt, Infinity];
       // Decoding takes a varying time, so messages queue to keep their order.
-      const take = () => (typeof data === "string" ? this.#takeNotice(data) : this.#takeFrame(data, arrivedAt));
+      const take = () => (typeof data === "string" ? this.#takeNotice(data, socket) : this.#takeFrame(data, arrivedAt));
       this.#inbox = this.#inbox.then(take).catch(console.error);
     };
     socket.onclose = () => {
       if (!hasOpened) this.#findCause(this.#url);
-      this.#moveOn();
+      if (socket === this.#socket) this.#moveOn();
+      else this.#hangUp(socket);
     };
   }
 
@@ -187,10 +201,25 @@ export class Feed {
     else if (isNews) this.#listener.problem(cause);
   }
 
-  #moveOn() {
+  /** @param {WebSocket} socket */
+  #hangUp(socket) {
+    socket.onopen = socket.onmessage = socket.onclose = null;
+    socket.close();
+    this.#left.delete(socket);
+    const ask = this.#awaited;
+    const refuse = () => ask?.refusal && ask.racers.size === 0 && this.#fail(ask, ask.refusal);
+    if (ask?.racers.delete(socket)) this.#inbox.then(refuse);
+  }
+
+  #endRace() {
+    for (const socket of this.#left) this.#hangUp(socket);
+  }
+
+  /** @param {boolean} mayAnswer A gateway that seems stalled may only be slow, so it stays in the race. */
+  #moveOn(mayAnswer = false) {
     if (!this.#socket) return;
-    this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
-    this.#socket.close();
+    if (mayAnswer && this.#awaited?.racers.has(this.#socket)) this.#left.add(this.#socket);
+    else this.#hangUp(this.#socket);
     this.#socket = undefined;
     this.#answerDue = Infinity;
     this.#gateways.leave(this.#url);
@@ -202,7 +231,7 @@ export class Feed {
     const ask = this.#awaited;
     if (!ask || this.#socket?.readyState !== WebSocket.OPEN || limitMs < MIN_LIMIT_MS / 2) return;
     const limit_ms = Math.max(limitMs, MIN_LIMIT_MS);
-    ask.goneMs = ask.request.limit_ms - limit_ms;
+    ask.racers.set(this.#socket, ask.request.limit_ms - limit_ms);
     this.#socket.send(JSON.stringify({ ...requestOf(ask.request), limit_ms, seq: ask.seq }));
     this.#answerDue = Math.min(this.#answerDue, deadlineOf(ask) - REPORTING_MS);
   }
@@ -218,24 +247,31 @@ export class Feed {
       const socket = this.#socket;
       const since = performance.now();
       const isStalled = await this.#gateways.isStalled(this.#url, patienceMs);
-      if (isStalled && socket === this.#socket && this.#heardAt < since) this.#moveOn();
+      if (isStalled && socket === this.#socket && this.#heardAt < since) this.#moveOn(true);
     }
     this.#watching = false;
   }
 
-  /** @param {string} text */
-  #takeNotice(text) {
+  /** @param {string} text @param {WebSocket} socket */
+  #takeNotice(text, socket) {
     /** @type {Notice} */
     const notice = JSON.parse(text);
     const ask = this.#asks.get(notice.seq ?? this.#seq);
+    const goneMs = ask?.racers.get(socket) ?? 0;
+    ask?.racers.delete(socket);
     if (ask && ask === this.#awaited && lacksCatalog(notice)) {
       ask.refusals = (ask.refusals ?? 0) + 1;
-      if (ask.refusals < this.#gateways.urls.length) return this.#moveOn();
+      if (ask.refusals < this.#gateways.urls.length) return socket === this.#socket ? this.#moveOn() : undefined;
     }
     if (notice.status === "refused") this.#unansweredSince = undefined;
     // The gateway knew only of what was left of the limit.
-    notice.retry_limit_ms &&= Math.min(notice.retry_limit_ms + (ask?.goneMs ?? 0), MOST_LIMIT_MS);
-    if (ask) this.#fail(ask, notice);
+    notice.retry_limit_ms &&= Math.min(notice.retry_limit_ms + goneMs, MOST_LIMIT_MS);
+    if (!ask) return;
+    if (ask.racers.size === 0 || ask !== this.#awaited || !PASSING_REASONS.includes(notice.reason)) {
+      return this.#fail(ask, notice);
+    }
+    ask.refusal ??= notice;
+    setTimeout(() => this.#inbox.then(() => this.#fail(ask, notice)), LONGEST_WAIT_OF_REFUSAL_MS);
   }
 
   /** @param {ArrayBuffer} bytes @param {number} arrivedAt */
@@ -245,6 +281,7 @@ export class Feed {
     const ask = this.#asks.get(manifest.seq);
     if (!ask || ask.ended || arrivedAt > deadlineOf(ask)) return image.close();
     ask.ended = manifest.final;
+    if (!this.#awaited) this.#endRace();
     this.#unansweredSince = undefined;
     this.#forget((old) => old.seq < ask.seq);
     const frame = { asked: ask.request, png, image, manifest, tookMs: arrivedAt - ask.askedAt, arrivedAt };
@@ -256,6 +293,7 @@ export class Feed {
     const wasAwaited = ask === this.#awaited;
     ask.ended = true;
     if (!wasAwaited) return;
+    this.#endRace();
     this.#unansweredSince = undefined;
     this.#listener.problem(notice);
   }

@@ -24,6 +24,7 @@ struct Case {
   std::optional<Verdict> verdict;
   double deadline_ms = 0;      // That of its first sending.
   double ended_ms = INFINITY;  // When its first timely ending came, on any stream.
+  double taken_ms = INFINITY;  // When a client would settle for that.
   std::vector<ReceivedFrame> frames;
   Violations found;
 };
@@ -66,17 +67,21 @@ double ending_ms(const StreamRecord& record, int64_t seq) {
   return ending == record.answers.end() ? INFINITY : ending->at_ms;
 }
 
-// Of a request that went to several gateways, the first ending within its first deadline counts.
+// Of a request that went to several gateways, the first ending within its first deadline counts. As in the
+// clients, a refusal waits a while for another gateway's frame.
 void file_outcome(const SentRequest& request, Outcome outcome, double ended_ms, Case& of) {
   if (!of.verdict) {
     of.verdict = {.sent_ms = request.at_ms};
     of.deadline_ms = request.deadline_ms();
   }
   if (outcome == Outcome::lost) return;
+  constexpr double kLongestWaitOfRefusalMs = 2000;
+  const double taken_ms = ended_ms + (outcome == Outcome::refused ? kLongestWaitOfRefusalMs : 0);
   if (outcome == Outcome::late) {
     if (of.verdict->outcome == Outcome::lost) of.verdict->outcome = outcome;
-  } else if (ended_ms < of.ended_ms && (ended_ms <= of.deadline_ms || request.at_ms == of.verdict->sent_ms)) {
+  } else if (taken_ms < of.taken_ms && (ended_ms <= of.deadline_ms || request.at_ms == of.verdict->sent_ms)) {
     of.ended_ms = ended_ms;
+    of.taken_ms = taken_ms;
     of.verdict->outcome = outcome;
   }
 }
