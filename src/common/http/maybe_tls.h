@@ -29,6 +29,9 @@ class MaybeTls {
   executor_type get_executor() { return socket_.get_executor(); }
   Socket& next_layer() { return socket_; }
   auto* tls() { return tls_ ? &*tls_ : nullptr; }
+  // A write takes up to a megabyte in one turn of the loop, where it usually leaves turns for others.
+  void hurry(bool is_hurried) { batch_bytes_ = is_hurried ? kHurriedBatchBytes : kBatchBytes; }
+  size_t batch_bytes() const { return batch_bytes_; }
 
   template <typename Buffers, typename Handler>
   void async_read_some(const Buffers& buffers, Handler&& handler) {
@@ -53,13 +56,13 @@ class MaybeTls {
  private:
   using ErrorCode = boost::system::error_code;
 
-  static constexpr size_t kRecordBytes = 16 << 10, kBatchBytes = 64 << 10;
+  static constexpr size_t kRecordBytes = 16 << 10, kBatchBytes = 64 << 10, kHurriedBatchBytes = 1 << 20;
 
   // Asio would write one record in each turn of the loop, and a busy loop's turns are long.
   template <typename Buffers, typename Handler>
   void write_batch(const Buffers& buffers, Handler&& handler) {
     ErrorCode failure;
-    const size_t bytes = boost::asio::write(*tls_, boost::beast::buffers_prefix(kBatchBytes, buffers), failure);
+    const size_t bytes = boost::asio::write(*tls_, boost::beast::buffers_prefix(batch_bytes_, buffers), failure);
     auto steps = [this, records = batch_.take(), failure, bytes, has_begun = false](auto& self, ErrorCode error = {},
                                                                                     size_t /*written*/ = 0) mutable {
       if (std::exchange(has_begun, true)) return self.complete(error ? error : failure, error ? 0 : bytes);
@@ -72,6 +75,7 @@ class MaybeTls {
   }
 
   Socket socket_;
+  size_t batch_bytes_ = kBatchBytes;
   RecordBatch<Socket> batch_{socket_};
   std::optional<boost::beast::ssl_stream<RecordBatch<Socket>&>> tls_;
 };

@@ -66,7 +66,7 @@ class IoThread {
   void rouse();
   Async<> show_life();
 
-  std::vector<std::function<void()>> when_drained_;  // For the home loop.
+  std::vector<std::function<void()>> when_drained_;             // For the home loop.
   bool has_had_message_ = false, has_had_full_record_ = false;  // In this round.
   std::mutex mutex_;
   std::condition_variable roused_;

@@ -15,16 +15,17 @@ constexpr Duration kBurst = 4ms;
 // A real link goes on while the process is busy, so bytes that were waiting may catch up on this much.
 constexpr Duration kCatchUp = 40ms;
 // A busy link wakes up no more often than this.
-constexpr Duration kPacingStep = 1ms;
+constexpr Duration kPacingStep = 1ms, kHurriedStep = 10ms;
 constexpr size_t kTlsRecordBytes = 17 << 10;
 
 }  // namespace
 
 Pacer::Pacer(asio::io_context& loop, double mbit_s) : bytes_per_s_(mbit_s * 1e6 / 8), timer_(loop) {}
 
-size_t Pacer::quantum_bytes() const {
+size_t Pacer::quantum_bytes(bool is_hurried) const {
   if (bytes_per_s_ == 0) return std::numeric_limits<size_t>::max();
-  return std::max(kTlsRecordBytes, static_cast<size_t>(bytes_per_s_ * to_seconds(kPacingStep)));
+  return std::max(kTlsRecordBytes,
+                  static_cast<size_t>(bytes_per_s_ * to_seconds(is_hurried ? kHurriedStep : kPacingStep)));
 }
 
 Duration Pacer::cost(size_t bytes) const { return bytes_per_s_ == 0 ? Duration() : from_seconds(bytes / bytes_per_s_); }

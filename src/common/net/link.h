@@ -35,7 +35,7 @@ class Pacer {
   Pacer(asio::io_context& loop, double mbit_s);
 
   // The most that a flow should ask for at a time.
-  size_t quantum_bytes() const;
+  size_t quantum_bytes(bool is_hurried = false) const;
 
   // Takes the bytes' share of the link if they can pass just now.
   bool try_pass(size_t bytes);

@@ -26,6 +26,9 @@ class ShapedSocket {
   const Socket& next_layer() const { return socket_; }
   Socket& lowest_layer() { return socket_; }
 
+  // Each write takes a longer turn on the link, since a real one would go on while the loop does not.
+  void hurry(bool is_hurried) { is_hurried_ = is_hurried; }
+
   // Reads, and then keeps the result back until the link has carried it.
   template <class Buffers, class Token>
   auto async_read_some(const Buffers& buffers, Token&& token) {
@@ -54,7 +57,7 @@ class ShapedSocket {
         return self.complete(error, written);
       }
       Pacer& pacer = link_->outbound();
-      const size_t bytes = std::min(asio::buffer_size(buffers), pacer.quantum_bytes());
+      const size_t bytes = std::min(asio::buffer_size(buffers), pacer.quantum_bytes(is_hurried_));
       if (step == 0) {
         step = 1;
         const size_t owed = bytes - std::min(bytes, prepaid_bytes_);
@@ -84,6 +87,7 @@ class ShapedSocket {
 
   Socket socket_;
   Link* link_;
+  bool is_hurried_ = false;
   Pacer::Flow inbound_, outbound_;
   size_t prepaid_bytes_ = 0;  // Passed by the link, but not yet taken by the kernel.
 };

@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 
 #include <charconv>
+#include <limits>
 
 #include "common/http/link_headers.h"
 #include "common/net/tcp.h"
@@ -18,7 +19,8 @@ using namespace std::chrono_literals;
 
 // Keeps the kernel from taking a whole frame at once. So a write lasts as long as the sending does, and what has not
 // left yet can still make way for a newer frame.
-constexpr int kUnsentKernelBytes = 32 << 10;
+// But a gateway that stalls would then leave the link idle.
+constexpr int kUnsentKernelBytes = 32 << 10, kWholeFrame = std::numeric_limits<int>::max();
 
 // Taken for a link that has not been measured: that of a bare POST, and, for admission alone, that of a stream
 // which is too far away for its first probes to tell.
@@ -71,7 +73,14 @@ Caller::Caller(ApiContext& api, asio::ip::tcp::socket accepted, asio::ssl::conte
   }
   socket().set_option(asio::ip::tcp::no_delay(true));
   prefer_bbr(socket());
-  setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentKernelBytes, sizeof(int));
+  let_kernel_hold(kUnsentKernelBytes);
+}
+
+void Caller::let_kernel_hold(int unsent_bytes) {
+  stream_.hurry(unsent_bytes == kWholeFrame);
+  stream_.next_layer().hurry(unsent_bytes == kWholeFrame);
+  if (std::exchange(kernel_holds_, unsent_bytes) != unsent_bytes)
+    setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes, sizeof unsent_bytes);
 }
 
 void Caller::close() {
@@ -132,6 +141,10 @@ void Caller::note_round_trip(Duration round_trip) {
 }
 
 void Caller::begin_send(size_t bytes) {
+  if (bytes >= kSmallestSampleBytes) {
+    lost_before_send_ = api_.stalls.lost();
+    let_kernel_hold(api_.stalls.has_lately_stalled() ? kWholeFrame : kUnsentKernelBytes);
+  }
   sending_bytes_ = bytes;
   sending_since_ = Clock::now();
   sending_path_ = path();
@@ -147,9 +160,10 @@ size_t Caller::unacknowledged_bytes() const {
 
 void Caller::end_send() {
   const size_t on_the_way = unacknowledged_bytes() + (path().round_trip < kLongestLocalRoundTrip ? kTunnelBytes : 0);
-  if (sending_bytes_ >= on_the_way + kSmallestSampleBytes) {
-    note_transfer(sending_bytes_ - on_the_way, Clock::now() - sending_since_, sending_path_);
-  }
+  const Duration took = Clock::now() - sending_since_;
+  if (sending_bytes_ >= on_the_way + kSmallestSampleBytes && !api_.stalls.spoils(lost_before_send_, took))
+    note_transfer(sending_bytes_ - on_the_way, took, sending_path_);
+  let_kernel_hold(kUnsentKernelBytes);
   // A client asks again only once it has its answer.
   note_drained();
 }
@@ -205,9 +219,16 @@ Duration Caller::time_to_drain() const { return std::max(drained_ - Clock::now()
 
 Duration Caller::time_to_send(size_t bytes) const { return time_at(bytes_per_s(), bytes); }
 
-Duration Caller::least_time_to_send(size_t bytes) const {
-  const bool is_in_slow_start = is_stream_ && !has_timed_link_ && path().round_trip > kLongestNearRoundTrip;
-  return time_at(std::max(bytes_per_s(), is_in_slow_start ? kDistantBytesPerS : 0), bytes);
+double Caller::most_bytes_per_s() const {
+  if (!is_stream_ || has_timed_link_) return bytes_per_s();
+  const double in_slow_start = path().round_trip > kLongestNearRoundTrip ? kDistantBytesPerS : 0;
+  return std::max(bytes_per_s(), has_spoilt_sample_ || api_.stalls.is_starved() ? kDistantBytesPerS : in_slow_start);
+}
+
+Duration Caller::least_time_to_send(size_t bytes) const { return time_at(most_bytes_per_s(), bytes); }
+
+Duration Caller::at_best(Duration on_link) const {
+  return from_seconds(to_seconds(on_link) * bytes_per_s() / most_bytes_per_s());
 }
 
 // Pings may have measured only how fast the client answers them.

@@ -52,6 +52,9 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   void presume_slowest();
   // A probe has got past slow start.
   void note_timed() { has_timed_link_ = true; }
+  // A probe or a frame has shown only the gateway's own stalls.
+  void note_spoilt_sample() { has_spoilt_sample_ = true; }
+  StallMeter& stalls() { return api_.stalls; }
   bool has_timed_frame() const { return has_timed_frame_; }
   void note_round_trip(Duration round_trip);
   void note_busy(Duration time) { drained_ = std::max(drained_, Clock::now()) + time; }
@@ -68,12 +71,17 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   Duration known_time_to_send(size_t bytes) const override;
   Duration time_to_ask() const override { return time_on_link(request_bytes_); }
   Duration time_to_drain() const override;
+  Duration least_time_to_drain() const override { return at_best(time_to_drain()); }
+  // What so much time on the link comes to, if the link is as wide as it may be.
+  Duration at_best(Duration on_link) const;
   double shared_bytes_per_s() const override {
     return api_.sends.bytes_per_s_for(address_, bytes_per_s(), Clock::now());
   }
 
  private:
   double bytes_per_s() const;
+  double most_bytes_per_s() const;
+  void let_kernel_hold(int unsent_bytes);
   void believe(size_t bytes, Duration took);
   Duration time_at(double rate, size_t bytes) const;
 
@@ -93,6 +101,9 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   std::optional<Duration> whole_round_trip_;  // Through any tunnel or proxy.
   bool is_warm_ = false;                      // Slow start has begun to open the window.
   bool is_stream_ = false, has_timed_link_ = false, has_timed_frame_ = false;
+  bool has_spoilt_sample_ = false;
+  int kernel_holds_ = 0;
+  Duration lost_before_send_{};
   double best_bytes_per_s_ = 0;
   size_t request_bytes_ = 0, sending_bytes_ = 0;
   double written_before_ = 0;

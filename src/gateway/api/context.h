@@ -7,6 +7,7 @@
 #include "gateway/api/quotas.h"
 #include "gateway/api/resolver.h"
 #include "gateway/api/send_meter.h"
+#include "gateway/api/stall_meter.h"
 #include "gateway/schedule/frames.h"
 
 namespace dlvr {
@@ -22,6 +23,7 @@ struct ApiContext {
   Quotas quotas;
   AnonymousConnections anonymous;
   SharedSendMeter sends;
+  StallMeter stalls{node.loop()};
   size_t connections = 0, streams = 0;
   size_t answers_owed = 0;  // To frames' requests. Each counts at least once, from its arrival until it has been sent.
 };

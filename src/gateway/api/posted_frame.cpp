@@ -58,6 +58,7 @@ class PostedFrame final : public FrameSink {
 Async<Answer> post_frame(Call& call) {
   ApiContext& api = call.api;
   call.caller.note_request(call.body.size());
+  api.stalls.watch();
   const Time received = call.caller.last_received();
   api.quotas.count_frame(call.permit.token_hash(), call.arrived);
   const Tally share = api.quotas.open_stream(call.permit.token_hash());

@@ -65,6 +65,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       if (api_.node.is_leaving()) co_return close();  // The client has all its time left for another gateway.
       const Time now = Clock::now();
       writer_.note_request();
+      api_.stalls.watch();
       // Its time on the client's link is counted apart. On the gateway's link it may have taken far longer.
       const Time received = std::min(caller_->last_received(), began + caller_->time_on_link(buffer.size()));
       Quotas::Charge charge = api_.quotas.count_call(permit_.token_hash(), buffer.size(), now);
@@ -117,6 +118,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   Duration known_time_to_send(size_t bytes) const override { return caller_->known_time_to_send(bytes); }
   Duration time_to_ask() const override { return caller_->time_to_ask(); }
   Duration time_to_drain() const override { return caller_->time_to_drain() + caller_->time_on_link(outbox_.bytes()); }
+  Duration least_time_to_drain() const override { return caller_->at_best(time_to_drain()); }
   double shared_bytes_per_s() const override { return caller_->shared_bytes_per_s(); }
 
  private:
@@ -190,7 +192,8 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   Async<> probe_when_quiet() {
     constexpr Duration kPause = std::chrono::milliseconds(500), kLookAgain = std::chrono::milliseconds(50);
     co_await sleep_for(kPause);
-    while (!closed_ && writer_.owes_probe() && api_.frames.is_link_busy()) co_await sleep_for(kLookAgain);
+    while (!closed_ && writer_.owes_probe() && (api_.frames.is_link_busy() || api_.stalls.is_starved()))
+      co_await sleep_for(kLookAgain);
     awaits_quiet_ = false;
     if (writer_.owes_probe()) writer_.probe_again();
     flush();
@@ -203,13 +206,13 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   Async<> write_all(Tally /*owed*/) {
     try {
       while (outbox_.size() > 0 || writer_.wants_probe()) {
-        const std::optional<Outbox::Message> message = outbox_.take();
+        std::optional<Outbox::Message> message = outbox_.take();
         if (!message) {
           co_await writer_.probe();
         } else if (message->kind == Outbox::Kind::notice) {
-          co_await writer_.send(message->bytes, false);
+          co_await writer_.send(std::move(message->bytes), false);
         } else {
-          co_await send_picture(*message);
+          co_await send_picture(std::move(*message));
         }
       }
       writing_ = false;
@@ -218,7 +221,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     }
   }
 
-  Async<> send_picture(const Outbox::Message& picture) {
+  Async<> send_picture(Outbox::Message picture) {
     const Tally unread = std::move(waiting_picture_);
     try {
       co_await api_.data.confirm(permit_);
@@ -228,7 +231,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     }
     const auto is_leaving = std::make_shared<bool>();
     start_task(watch_picture(is_leaving));
-    co_await writer_.send(picture.bytes, true);
+    co_await writer_.send(std::move(picture.bytes), true);
   }
 
   // No notice can follow half a picture, so a slow one ends with its stream.

@@ -30,11 +30,24 @@ constexpr int kMostRepeats = 3;
 constexpr size_t kMostTransfers = 8;
 constexpr uint64_t kFirstPing = 2;
 
+constexpr uint8_t kBinary = 0x82, kPing = 0x89;
+
+// Of a whole message from a server, as in RFC 6455.
+std::string frame_header(uint8_t kind, uint64_t bytes) {
+  const int length_bytes = bytes < 126 ? 0 : bytes <= 0xFFFF ? 2 : 8;
+  std::string header{static_cast<char>(kind), static_cast<char>(length_bytes == 0   ? bytes
+                                                                : length_bytes == 2 ? 126
+                                                                                    : 127)};
+  for (int n = length_bytes - 1; n >= 0; --n) header += static_cast<char>(bytes >> 8 * n);
+  return header;
+}
+
 std::string_view pings(size_t bytes) {
   constexpr size_t kFrameBytes = 127;
   static const std::string all = [] {
     std::string frames;
-    while (frames.size() < PingProbe::kMostRoundBytes) frames.append("\x89\x7D").append(kFrameBytes - 2, ' ');
+    while (frames.size() < PingProbe::kMostRoundBytes)
+      frames.append(frame_header(kPing, kFrameBytes - 2)).append(kFrameBytes - 2, ' ');
     return frames;
   }();
   return std::string_view(all).substr(0, bytes - bytes % kFrameBytes);
@@ -50,31 +63,30 @@ StreamWriter::StreamWriter(Caller& caller, WebSocket& socket, std::function<void
   });
 }
 
-Async<> StreamWriter::ping(uint64_t number) {
-  const websocket::ping_data payload(std::to_string(number));
-  co_await socket_.async_ping(payload, asio::use_awaitable);
-}
-
-Async<> StreamWriter::begin(size_t bytes, bool is_probe) {
+Async<> StreamWriter::write_timed(std::string frames, size_t bytes, bool is_probe) {
   if (transfers_.size() == kMostTransfers) transfers_.pop_front();
   pings_ += 2;
   has_frame_after_pings_ = false;
+  const Time began = Clock::now();
   const Duration queue = caller_.time_to_drain();
-  transfers_.push_back({pings_, bytes, is_probe, queue > 0s, Clock::now() + queue, caller_.path()});
-  co_await ping(pings_);
+  transfers_.push_back(
+      {pings_, bytes, is_probe, queue > 0s, began, began + queue, caller_.path(), caller_.stalls().lost()});
+  is_probe ? caller_.note_busy(probe_->next_time()) : caller_.begin_send(bytes);
+  const std::string first = std::to_string(pings_);
+  frames.insert(0, frame_header(kPing, first.size()) + first + (is_probe ? "" : frame_header(kBinary, bytes)));
+  socket_.next_layer().pad_next_write(std::move(frames));
+  const websocket::ping_data last(std::to_string(pings_ + 1));
+  co_await socket_.async_ping(last, asio::use_awaitable);
+  if (!transfers_.empty()) transfers_.back().written = Clock::now();
 }
 
-Async<> StreamWriter::send(std::string_view bytes, bool binary) {
-  const bool is_timed = bytes.size() >= kLeastTimedFrameBytes;
-  if (is_timed) co_await begin(bytes.size(), false);
-  has_frame_after_pings_ |= binary && !is_timed;
-  caller_.begin_send(bytes.size());
+Async<> StreamWriter::send(std::string bytes, bool binary) {
+  const size_t size = bytes.size();
+  if (binary && size >= kLeastTimedFrameBytes) co_return co_await write_timed(std::move(bytes), size, false);
+  has_frame_after_pings_ |= binary;
+  caller_.begin_send(size);
   socket_.binary(binary);
-  const Time began = Clock::now();
   co_await socket_.async_write(asio::buffer(bytes), asio::use_awaitable);
-  if (!is_timed) co_return;
-  if (!transfers_.empty()) transfers_.back().writing = Clock::now() - began;
-  co_await ping(pings_ + 1);
 }
 
 void StreamWriter::note_request() {
@@ -83,11 +95,7 @@ void StreamWriter::note_request() {
 
 Async<> StreamWriter::probe() {
   const size_t bytes = probe_->next_bytes();
-  const Duration time = probe_->next_time();
-  co_await begin(bytes, true);
-  caller_.note_busy(time);
-  socket_.next_layer().pad_next_write(pings(bytes));
-  co_await ping(pings_ + 1);
+  return write_timed(std::string(pings(bytes)), bytes, true);
 }
 
 void StreamWriter::doubt() {
@@ -113,7 +121,7 @@ Async<> StreamWriter::await_probe(const FrameRequest& request, Time arrived) {
     return !caller_.has_timed_frame() && caller_.least_time_to_send(bytes) > caller_.round_trip() + time;
   };
   const Duration limit = request.limit_ms * 1ms;
-  while (needs_over(limit / 4) && Clock::now() < arrived + kLongestProbeWait) {
+  while (!caller_.stalls().is_starved() && needs_over(limit / 4) && Clock::now() < arrived + kLongestProbeWait) {
     if (!probe_) {
       if (caller_.round_trip() > kLongestQuickRoundTrip || arrived < probed_again_ + kProbeAgainPeriod) break;
       probed_again_ = arrived;
@@ -152,7 +160,15 @@ bool StreamWriter::left_early(const Transfer& transfer, Time first_pong) const {
   return transfer.is_queued && first_pong - transfer.sent < caller_.round_trip();
 }
 
+bool StreamWriter::is_spoilt(const Transfer& transfer, Time now) {
+  if (!caller_.stalls().spoils(transfer.lost_before, now - transfer.begun)) return false;
+  caller_.note_spoilt_sample();
+  return true;
+}
+
 void StreamWriter::finish_frame(const Transfer& transfer, Time now) {
+  // Both pongs may have lain unread, so it shows only that the link carries at least so much.
+  if (is_spoilt(transfer, now)) return caller_.note_probe(transfer.bytes - kBurstBytes, now - transfer.begun);
   if (transfer.is_queued && !transfer.first_pong) return;
   const Time first_pong = transfer.first_pong.value_or(transfer.sent);
   const Duration round_trip = first_pong - transfer.sent, took = now - first_pong;
@@ -160,7 +176,7 @@ void StreamWriter::finish_frame(const Transfer& transfer, Time now) {
   if (round_trip > 0s && !left_early(transfer, first_pong)) caller_.note_round_trip(round_trip);
   const size_t bytes = transfer.bytes - kBurstBytes;
   // The kernel sees a narrow link unless a tunnel comes first. Only the pong sees a client that has stopped reading.
-  const bool kernel_agrees = transfer.writing > took / 2;
+  const bool kernel_agrees = transfer.written.value_or(now) - transfer.begun > took / 2;
   if (transfer.is_behind_request && !kernel_agrees) return caller_.note_probe(bytes, took);
   if (!kernel_agrees && bytes < kLeastLikelyBytesPerS * to_seconds(took)) {
     caller_.presume_slowest();
@@ -178,6 +194,7 @@ void StreamWriter::finish_round(const Transfer& transfer, Time now) {
   const Duration round_trip = first_pong - transfer.sent;
   const bool may_have_waited = transfer.number == kFirstPing || transfer.is_behind_request;
   if (!probe_ || (may_have_waited && round_trip > caller_.round_trip() + kNotReading)) return;
+  is_probe_spoilt_ |= is_spoilt(transfer, now);
   const bool is_early = left_early(transfer, first_pong);
   if (!is_early) caller_.note_round_trip(round_trip);
   const Time sent = is_early ? first_pong - caller_.round_trip() : transfer.sent;
@@ -186,8 +203,9 @@ void StreamWriter::finish_round(const Transfer& transfer, Time now) {
   spdlog::debug("a stream took {} bytes of pings in {:.0f} ms{}, and would take a megabyte in {:.0f}", transfer.bytes,
                 1000 * to_seconds(now - sent), probe_->is_in_slow_start() ? " of slow start" : "",
                 1000 * to_seconds(caller_.time_to_send(1'000'000)));
-  if (!probe_->is_over()) return;
-  if (!probe_->is_in_slow_start()) caller_.note_timed();
+  // Its pongs would take the time that frames need, and show nothing.
+  if (!probe_->is_over() && !(is_probe_spoilt_ && caller_.stalls().is_starved())) return;
+  if (!std::exchange(is_probe_spoilt_, false) && !probe_->is_in_slow_start()) caller_.note_timed();
   probe_.reset();
 }
 

@@ -21,7 +21,7 @@ class StreamWriter {
   // `on_probe_wanted` runs when wants_probe() may have become true.
   StreamWriter(Caller& caller, WebSocket& socket, std::function<void()> on_probe_wanted);
 
-  Async<> send(std::string_view bytes, bool binary);
+  Async<> send(std::string bytes, bool binary);
   // A simple client reads only while it waits for an answer. So a pong that follows a request may have waited for it.
   void note_request();
 
@@ -44,17 +44,19 @@ class StreamWriter {
     size_t bytes = 0;
     bool is_probe = false;
     bool is_queued = false;  // Behind other bytes, so `sent` is only a forecast.
-    Time sent;
+    Time begun, sent;
     TcpPath path;
+    Duration lost_before{};  // By the gateway's stalls.
     std::optional<Time> first_pong;
-    Duration writing{};  // Until the kernel had all of it.
+    std::optional<Time> written;  // When the kernel had all of it.
     bool is_behind_request = false;
   };
 
-  Async<> begin(size_t bytes, bool is_probe);
-  Async<> ping(uint64_t number);
+  // Writes them between two pings, of which `bytes` are timed.
+  Async<> write_timed(std::string frames, size_t bytes, bool is_probe);
   void take_pong(std::string_view payload);
   bool left_early(const Transfer& transfer, Time first_pong) const;
+  bool is_spoilt(const Transfer& transfer, Time now);
   void finish_frame(const Transfer& transfer, Time now);
   void finish_round(const Transfer& transfer, Time now);
 
@@ -65,6 +67,7 @@ class StreamWriter {
   uint64_t pings_ = 0;
   bool has_frame_after_pings_ = false;  // So their pongs do not show that the link is free.
   std::optional<PingProbe> probe_{std::in_place};
+  bool is_probe_spoilt_ = false;
   int repeats_ = 0;
   Time doubted_, probed_again_;
 };

@@ -22,6 +22,8 @@ class ClientLink {
   virtual Duration time_to_ask() const { return {}; }
   // How long it is until the link is free of what was sent before.
   virtual Duration time_to_drain() const = 0;
+  // Less than that while the link is still being measured.
+  virtual Duration least_time_to_drain() const { return time_to_drain(); }
   // What the gateway can send to all clients together, if that has lately been a limit and may be one for this.
   virtual double shared_bytes_per_s() const { return HUGE_VAL; }
 };

@@ -22,6 +22,11 @@ constexpr double kMarginKept = 0.6;
 constexpr Duration kSettleTime = 300ms;
 // A refusal that could have left at once must not be late for a hiccup of the gateway's.
 constexpr Duration kTrialMargin = 50ms;
+constexpr Duration kLongEncoderWait = 150ms, kLongTurn = 35ms;
+// Shedding work shortens the turns at once, and the overload would be back if that ended it.
+constexpr Duration kOverloadLasts = 1500ms;
+// Long turns are not the doing of so few.
+constexpr size_t kFewFrames = 4;
 
 }  // namespace
 
@@ -42,6 +47,7 @@ void Delivery::release(FrameId id) {
   // A refusal is an answer too.
   if (frame.lacks_time || !is_outdated(frame)) streams_.at(frame.stream).owed_by = Time::max();
   outlet_.release(frame.ticket);
+  encoder_.cancel(id);
   frames_.erase(id);
 }
 
@@ -68,8 +74,10 @@ void Delivery::set_due(FrameId id, Time due) {
 void Delivery::tick(Time now) {
   const Duration gap = now - std::exchange(ticked_, now);
   reserve_.fade(gap);
+  encoder_.fade(gap);
   if (frames_.empty()) return;
   reserve_.note_tick(gap);
+  if (reserve_.turn() > kLongTurn && frames_.size() > kFewFrames) overloaded_until_ = now + kOverloadLasts;
   double shared = 0;
   for (const auto& [id, frame] : frames_) shared = std::max(shared, link_of(frame).shared_bytes_per_s());
   outlet_.set_rate(std::min(inward_(), shared), now);
@@ -90,6 +98,16 @@ Duration Delivery::reserve(Frame& frame, size_t bytes) {
   return taken;
 }
 
+// For the pictures that are due before it: those in hand, and the first ones of the frames that have been admitted.
+Duration Delivery::encoder_wait(const Frame& frame) const {
+  double work = 0;
+  for (const auto& [id, other] : frames_) {
+    const bool is_owed = other.most_pushed && !other.kept && !other.lacks_time && !is_outdated(other);
+    if (other.ticket < frame.ticket && (is_owed || encoder_.has(id))) work += encoder_work(other, other.grid);
+  }
+  return encoder_.time_for(work);
+}
+
 Duration Delivery::admit(FrameId id, const Ranking& ranking, size_t lost_blocks, RayGrid grid, Duration drawing,
                          Time now) {
   Frame& frame = frames_.at(id);
@@ -106,13 +124,14 @@ Duration Delivery::admit(FrameId id, const Ranking& ranking, size_t lost_blocks,
     return entry.first < id && entry.second.stream == frame.stream;
   };
   const Duration earlier =
-      std::ranges::any_of(frames_, is_earlier_view) ? link.time_to_send(bytes) - link.time_to_send(0) : 0s;
-  const Time ready = std::max({now + drawing + compose_time(frame), now + std::max(link.time_to_drain(), earlier),
-                               outlet_.earliest_start(frame.ticket, now)}) +
-                     reserve_.margin();
+      std::ranges::any_of(frames_, is_earlier_view) ? link.least_time_to_send(bytes) - link.least_time_to_send(0) : 0s;
+  const Time ready =
+      std::max({now + std::max(drawing, encoder_wait(frame)) + compose_time(frame),
+                now + std::max(link.least_time_to_drain(), earlier), outlet_.earliest_start(frame.ticket, now)}) +
+      reserve_.margin();
   Duration lacking = ready - last_hope(frame, bytes);
   if (const Time owed_by = streams_.at(frame.stream).owed_by; owed_by != Time::max())
-    lacking = std::max(lacking, ready + link.time_to_send(bytes) - owed_by);
+    lacking = std::max(lacking, ready + link.least_time_to_send(bytes) - owed_by);
   if (taken > 0s) lacking = std::max(lacking, taken);
   frame.lacks_time = lacking > 0s;
   return lacking;
@@ -208,6 +227,16 @@ Time Delivery::earliest_timeout(FrameId id) const {
   return frame.ticket.due - kStallAllowance - link_of(frame).known_time_to_send(bytes) * 3 / 2;
 }
 
+void Delivery::begin_composing(FrameId id, RayGrid grid, Time now) {
+  encoder_.begin(id, encoder_work(frames_.at(id), grid), now);
+}
+
+void Delivery::end_composing(FrameId id, const Source& source, Time now) {
+  reserve_.note_composed(frames_.at(id).shot.pixels(source.grid), encoder_.end(id, now));
+}
+
+bool Delivery::is_pressed() const { return is_overloaded() || encoder_.wait() > kLongEncoderWait; }
+
 bool Delivery::make_room(FrameId id, size_t bytes, Time now) {
   Frame& frame = frames_.at(id);
   const Time free_at = outlet_.earliest_start(frame.ticket, now);
@@ -216,7 +245,6 @@ bool Delivery::make_room(FrameId id, size_t bytes, Time now) {
 
 bool Delivery::put(FrameId id, Png png, const Source& source, Time now) {
   Frame& frame = frames_.at(id);
-  reserve_.note_composed(frame.shot.pixels(source.grid), now - source.taken);
   if (source.is_sketch && !source.has_timeouts) sizes_.note_sketch(frame.shot, source.grid, png.bytes);
   frame.sample = {png.bytes, source.grid, source.is_sketch, false};
   // No event rests on the link's width, since a client that once read slowly has made it seem narrow.
@@ -333,6 +361,14 @@ Duration Delivery::time_for_larger_png(FrameId id) const {
 Time Delivery::last_refusal(FrameId id) const {
   const Frame& frame = frames_.at(id);
   return frame.arrived + kGraceMs * 1ms - link_of(frame).time_to_ask() - reserve_.notice_margin();
+}
+
+Time Delivery::last_notice(FrameId id) const {
+  const Frame& frame = frames_.at(id);
+  const Duration way = link_of(frame).least_time_to_send(0) + Outlet::kOverlap;
+  // A picture that is on its way may be the only one that its stream gets in time.
+  if (frame.kept || encoder_.has(id)) return frame.ticket.due - std::max(Reserve::kSafety / 2, way);
+  return frame.ticket.due - std::max(Reserve::kSafety / 2, way + reserve_.margin() - Reserve::kSafety);
 }
 
 bool Delivery::can_refuse(FrameId id, Time now) const {

@@ -9,6 +9,7 @@
 
 #include "common/view/ray_grid.h"
 #include "gateway/delivery/client_link.h"
+#include "gateway/delivery/encoder_model.h"
 #include "gateway/delivery/outlet.h"
 #include "gateway/delivery/png_sizes.h"
 #include "gateway/delivery/reserve.h"
@@ -78,6 +79,13 @@ class Delivery {
   // The same, or sooner if the link as measured could carry no PNG that is taken then.
   Time earliest_timeout(FrameId frame) const;
 
+  // Its picture goes to the encoder, and comes back.
+  void begin_composing(FrameId frame, RayGrid grid, Time now);
+  void end_composing(FrameId frame, const Source& source, Time now);
+  // Whether its frames have lately been more than the gateway's loop can serve, with the processor time that it gets.
+  bool is_overloaded() const { return ticked_ < overloaded_until_; }
+  // The same, or pictures queue for the encoder. It should then make only what frames must have.
+  bool is_pressed() const;
   // Whether a PNG that is there already can leave in time, and hurt no other frame. If so, time is kept for it.
   bool make_room(FrameId frame, size_t bytes, Time now);
   // Gives false if the PNG cannot be sent: it is too large, or was taken too soon for its timeouts to be true.
@@ -99,6 +107,9 @@ class Delivery {
   // By when its refusal must have left, and whether one written now would, behind all that its stream is sending.
   Time last_refusal(FrameId frame) const;
   bool can_refuse(FrameId frame, Time now) const;
+
+  // By when it must be superseded, if it is outdated.
+  Time last_notice(FrameId frame) const;
 
   // When the gateway's link will have carried the PNGs that have left.
   Time sent_by() const { return outlet_.sent_by(); }
@@ -134,6 +145,10 @@ class Delivery {
   bool is_outdated(const Frame& frame) const { return streams_.at(frame.stream).newest != frame.ticket.frame; }
   Outlet::Slot slot_for(const Frame& frame, size_t bytes) const { return {bytes, link_of(frame).time_to_send(bytes)}; }
   Duration compose_time(const Frame& frame) const { return reserve_.compose_time(frame.shot.pixels(frame.grid)); }
+  static double encoder_work(const Frame& frame, RayGrid grid) {
+    return EncoderModel::work_of(frame.shot.pixels(grid), frame.shot.blocks);
+  }
+  Duration encoder_wait(const Frame& frame) const;
   Time latest_start(const Frame& frame, size_t bytes) const;
   Time last_hope(const Frame& frame, size_t bytes) const;
   Duration reserve(Frame& frame, size_t bytes);
@@ -147,10 +162,11 @@ class Delivery {
   std::function<double()> inward_;
   Outlet outlet_;
   Reserve reserve_;
+  EncoderModel encoder_;
   PngSizes sizes_;
   std::map<StreamId, Stream> streams_;
   std::map<FrameId, Frame> frames_;
-  Time ticked_;
+  Time ticked_, overloaded_until_;
 };
 
 }  // namespace dlvr

@@ -10,7 +10,7 @@ namespace {
 constexpr double kGapMemorySeconds = 0.5, kLongestGapSeconds = 0.125;
 // The turns of the loop that a PNG needs to be made and written.
 constexpr double kGapsOnTheWay = 4;
-constexpr double kFadeSeconds = 4;
+constexpr double kFadeSeconds = 4, kTurnsRemembered = 8;
 
 double megapixels(double pixels) { return std::max(pixels / 1e6, 0.25); }
 
@@ -27,6 +27,7 @@ Duration Reserve::compose_time(double pixels) const {
 void Reserve::note_tick(Duration gap) {
   const double gap_s = std::min(to_seconds(gap), kLongestGapSeconds);
   usual_gap_s_ += (gap_s - usual_gap_s_) * gap_s / kGapMemorySeconds;
+  if (gap > Duration()) turn_s_ = std::lerp(turn_s_, gap_s, 1 / kTurnsRemembered);
 }
 
 // It rises at once, though no stall more than doubles it, and falls slowly.

@@ -23,11 +23,13 @@ class Reserve {
   void fade(Duration elapsed);
 
   Duration lag() const { return from_seconds(usual_gap_s_); }
+  // Of the last few turns. A loop that is stopped now and then, but has time to spare, makes many short ones between.
+  Duration turn() const { return from_seconds(turn_s_); }
 
  private:
   static constexpr double kFirstComposeSPerMegapixel = 0.04;
 
-  double usual_gap_s_ = 0;
+  double usual_gap_s_ = 0, turn_s_ = 0;
   double compose_s_per_megapixel_ = kFirstComposeSPerMegapixel;  // Nearer the worst of late than the mean.
 };
 

@@ -20,7 +20,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kIdleTick = 100ms;
+constexpr Duration kIdleTick = 100ms, kShortestStall = 20ms;
 // A holder is heard only at the end of a TLS record, and other connections' records share its link.
 constexpr double kBytesBetweenWords = 64 << 10;
 static_assert(kHeartbeat < kMissedHeartbeat && kHeartbeat + kReceiptOverdue <= kTellingSilence);
@@ -144,9 +144,9 @@ void FrameService::take_news(const FleetMember& from, HolderNews& news) {
   FleetModel& model = scheduler_.fleet();
   model.note_load(from.id, news.load, std::move(news.bricks), now);
   model.holders()[from.id].round_trip = from.round_trip;
-  // The time for which it may have lain unread says nothing of the link.
-  const Duration delay =
-      std::max(lines_[from.id].transit.delay_of(news.sent, news.read) - (now - model.heard_until(now)), Duration());
+  note_stall(now);
+  const Duration waited = lines_[from.id].transit.delay_of(news.sent, news.read);
+  const Duration delay = now - waited > stalled_ ? waited : Duration();  // Otherwise it says nothing of the link.
   model.holders()[from.id].is_silent = false;
   lines_[from.id].receipts.note_taken(news.orders_taken.value_or(UINT64_MAX));
   note_receipts(from.id);
@@ -250,7 +250,8 @@ void FrameService::note_silences(Time now) {
   for (size_t id = 0; id < lines_.size(); ++id) {
     HolderModel& holder = model.holders()[id];
     const Duration on_link = from_seconds(kBytesBetweenWords * holder.link_s_per_byte);
-    const Time since = model.heard_until(now) - on_link - lines_[id].receipts.telling_silence(holder.round_trip + on_link, now);
+    const Time since =
+        model.heard_until(now) - on_link - lines_[id].receipts.telling_silence(holder.round_trip + on_link, now);
     const bool has_no_news = std::max(holder.last_heard, listening_since_) < since;
     const FleetMember* member = has_no_news ? fleet_.find(static_cast<HolderId>(id)) : nullptr;
     holder.is_silent =
@@ -278,6 +279,10 @@ void FrameService::compose(FrameId frame, Picture picture) {
   workers_for(handle.timestep()).composer.compose(frame, std::move(picture), handle.ending(), done);
 }
 
+void FrameService::note_stall(Time now) {
+  if (now - scheduler_.fleet().heard_until(now) > kShortestStall) stalled_ = now;
+}
+
 // A verdict that has had to wait for this does not wait for the next tick too.
 void FrameService::read_on() {
   node_.endpoint().when_all_is_read([this](Time until) {
@@ -290,14 +295,15 @@ void FrameService::read_on() {
 void FrameService::tick() {
   const Time now = Clock::now();
   is_behind_ = scheduler_.frame_count() > 0 && scheduler_.fleet().heard_until(now) < now;
+  if (is_behind_) note_stall(now);
   read_on();
-    LinkModel& link = scheduler_.fleet().link;
-    link.note_bytes(node_.endpoint().take_frame_bytes_heard(), Clock::now());
-    if (link.is_congested(Clock::now())) fleet_.note_congestion();
-    note_silences(Clock::now());
-    scheduler_.tick(Clock::now());
-    sharing_.tick(Clock::now());
-    pacer_.release(scheduler_.pngs_sent_by(), Clock::now());
+  LinkModel& link = scheduler_.fleet().link;
+  link.note_bytes(node_.endpoint().take_frame_bytes_heard(), Clock::now());
+  if (link.is_congested(Clock::now())) fleet_.note_congestion();
+  note_silences(Clock::now());
+  scheduler_.tick(Clock::now());
+  sharing_.tick(Clock::now());
+  pacer_.release(scheduler_.pngs_sent_by(), Clock::now());
 }
 
 Async<> FrameService::keep_ticking() {

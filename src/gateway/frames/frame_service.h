@@ -63,6 +63,7 @@ class FrameService : public FrameSource, private SchedulerHost {
   void write(HolderId holder, Connection& to, const Protobuf& message);
   void note_receipts(HolderId holder);
   void note_silences(Time now);
+  void note_stall(Time now);
   void read_on();
   void tick();
   Async<> keep_ticking();
@@ -75,13 +76,15 @@ class FrameService : public FrameSource, private SchedulerHost {
   LoanDesk loan_desk_{node_, scheduler_.fleet().loans};
   std::deque<Line> lines_;  // By HolderId.
   bool is_behind_ = false;  // The last tick could not judge up to its own time.
+  Time stalled_;            // When it last found that answers might long have lain unread.
   Time silences_noted_, listening_since_;
   OrderPacer pacer_;
   Counter &results_, &result_bytes_;
   asio::steady_timer tick_timer_;
   // A job cannot be put down, and one for a huge timestep takes a tenth of a second. So those have threads apart.
   Workers workers_, workers_for_huge_;
-  ReaderAhead reader_ahead_{node_.loop(), workers_.planners, scheduler_.fleet(), std::bind_front(&FrameService::order, this)};
+  ReaderAhead reader_ahead_{node_.loop(), workers_.planners, scheduler_.fleet(),
+                            std::bind_front(&FrameService::order, this)};
 };
 
 }  // namespace dlvr

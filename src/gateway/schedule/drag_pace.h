@@ -11,6 +11,8 @@ namespace dlvr {
 
 class DragPace {
  public:
+  static constexpr Duration kLongestDragGap = std::chrono::milliseconds(285);
+
   // Returns when its refinement may begin. Views that follow each other quickly are a drag, and the next is about to
   // come.
   Time note_request(Time arrived, Duration time_allowed) {
@@ -30,7 +32,6 @@ class DragPace {
   bool is_too_soon(Time now) const { return to_seconds(now - last_start_) < std::max(kLeastStepSeconds, step_s_); }
 
  private:
-  static constexpr Duration kLongestDragGap = std::chrono::milliseconds(285);
   static constexpr double kLeastStepSeconds = 0.08, kMostShare = 0.3;  // The second, of any resource.
 
   Time last_request_, last_start_;

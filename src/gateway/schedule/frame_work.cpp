@@ -89,7 +89,8 @@ bool FrameWork::is_sketch_overdue(Time now) const {
 }
 
 bool FrameWork::is_sketch_behind(Duration limit, Time now) const {
-  return sketch_ && chooser_.margin_for(sketch_cuts_.grid) * (now - frame_.times.arrived) > limit && sketch_->is_behind(now);
+  return sketch_ && chooser_.margin_for(sketch_cuts_.grid) * (now - frame_.times.arrived) > limit &&
+         sketch_->is_behind(now);
 }
 
 void FrameWork::withdraw_sketch(Time now) {
@@ -246,8 +247,8 @@ void FrameWork::note_png(bool is_kept, double ray_error, Time now) {
     cancel_all();
     return stop_refining();
   }
-  if (shown.cuts.grid > 0 && !shown.has_holes && !shown.is_adopted && chooser_.planner().note_ray_error(shown.cuts, ray_error) &&
-      !shown.is_sketch)
+  if (shown.cuts.grid > 0 && !shown.has_holes && !shown.is_adopted &&
+      chooser_.planner().note_ray_error(shown.cuts, ray_error) && !shown.is_sketch)
     frame_.fleet.rates.observe_ray_error(frame_.ranked_view->style(), bias().ray_error);
   if (!shown.is_sketch && !shown.has_holes) {
     sketch_.reset();

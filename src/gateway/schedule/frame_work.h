@@ -98,8 +98,8 @@ class FrameWork {
   RayGrid densest_ = 0;
   std::optional<Cuts> given_up_;  // These two are as in Refinement.
   std::optional<Seconds> too_much_;
-  bool was_loaded_ = false;          // It has had to pay for a pass.
-  bool lacked_places_ = false;       // As in Pass.
+  bool was_loaded_ = false;     // It has had to pay for a pass.
+  bool lacked_places_ = false;  // As in Pass.
 };
 
 }  // namespace dlvr

@@ -22,8 +22,14 @@ constexpr double kClearGain = 1.05;
 PassChooser::PassChooser(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet,
                          const FrameTimes& times, const SchedulePolicy& policy, const FrameTerms& terms, uint64_t seed,
                          std::stop_token stop)
-    : ranked_view_(ranked_view), fleet_(fleet), times_(times), policy_(policy), terms_(terms), seed_(seed),
-      stop_(std::move(stop)), planner_(ranked_view, timestep, fleet, terms.bias, terms.bits) {}
+    : ranked_view_(ranked_view),
+      fleet_(fleet),
+      times_(times),
+      policy_(policy),
+      terms_(terms),
+      seed_(seed),
+      stop_(std::move(stop)),
+      planner_(ranked_view, timestep, fleet, terms.bias, terms.bits) {}
 
 RayGrid PassChooser::sparsest() const {
   const RayGrid most = terms_.every_ray ? 0 : ranked_view_.sparsest_grid();
@@ -44,8 +50,7 @@ PassPlan PassChooser::sketch(Time now) const {
   const auto seconds_with = [&](Priority priority) {
     return std::ranges::max(plan.demand) + std::ranges::max(fleet_.backlog(priority, now));
   };
-  if (!terms_.is_patient || is_flood || times_.is_hurried() ||
-      seconds_with(Priority::urgent) < kLightSketchSeconds)
+  if (!terms_.is_patient || is_flood || times_.is_hurried() || seconds_with(Priority::urgent) < kLightSketchSeconds)
     return plan;
   if (seconds_with(Priority::pressing) >= kHeavySketchSeconds) {
     PassPlan patient = planner_.plan(cuts, terms_for(background(now), now));
@@ -77,8 +82,7 @@ Duration PassChooser::time_needed(const PassPlan& sketch, Time now) const {
   // Other gateways admit frames at the same time, which this one cannot see yet. The fuller the queues, the more.
   const Seconds backlog = fleet_.backlog(sketch.priority, now);
   // A sketch passes the finer work, so that work's delays alone never get a frame refused.
-  const double most_hidden_s =
-      std::max(fleet_.hidden_sketch_wait_s(), to_seconds(times_.finish - times_.arrived) / 3);
+  const double most_hidden_s = std::max(fleet_.hidden_sketch_wait_s(), to_seconds(times_.finish - times_.arrived) / 3);
   const double holders_s = to_seconds(sketch.finish - now - trip) +
                            std::max(fleet_.queued_s(sketch.priority, now), backlog[kDisks]) +
                            std::max(fleet_.link.queue_s(now), std::min(fleet_.hidden_wait_s(), most_hidden_s));
@@ -89,7 +93,8 @@ Duration PassChooser::time_needed(const PassPlan& sketch, Time now) const {
 
 bool PassChooser::is_worth_drawing(const Cuts& cuts, const Shown& shown) const {
   if (!shown.is_adopted && (cuts.ends != shown.cuts.ends || cuts.grid != shown.cuts.grid)) return true;
-  const bool has_full_detail = cuts.grid == 0 && cuts.bits == kEveryBit && cuts.level(ranked_view_.ranking().size() - 1) == 0;
+  const bool has_full_detail =
+      cuts.grid == 0 && cuts.bits == kEveryBit && cuts.level(ranked_view_.ranking().size() - 1) == 0;
   if (!shown.is_adopted && cuts.bits <= shown.cuts.bits) return false;
   return has_full_detail || kClearGain * (planner_.error_of(cuts) + 1) < error_of(shown) + 1;
 }

@@ -80,13 +80,13 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
 }
 
 // An outdated view that has begun and has shown nothing yet finishes its sketch, so that a dragging user sees pictures.
-// Only one of them awaits its ranking, however far the rankings are behind.
+// Only one of them awaits its ranking, however far the rankings are behind. A pressed gateway keeps only one at all.
 void Scheduler::outdate(Frame& frame) {
-  const auto is_ranked_in_its_place = [&](FrameId id) {
-    return id < frame.id && !frames_.at(id).work && delivery_.due(id) <= delivery_.due(frame.id);
+  const auto stands_in = [&](FrameId id) {
+    return id < frame.id && delivery_.due(id) <= delivery_.due(frame.id) &&
+           (delivery_.is_pressed() || (!frame.work && !frames_.at(id).work));
   };
-  const bool has_stand_in =
-      !frame.work && std::ranges::any_of(streams_.at(frame.stream).frames, is_ranked_in_its_place);
+  const bool has_stand_in = std::ranges::any_of(streams_.at(frame.stream).frames, stands_in);
   if (!frame.has_started || frame.is_shown || has_stand_in) return supersede(frame);
   if (!frame.work) return;
   frame.work->stop_refining();
@@ -94,15 +94,17 @@ void Scheduler::outdate(Frame& frame) {
 }
 
 // Waiting is safe only behind a sketch that will come in time to stand in for this view, and only for as long as the
-// view can still be refused afterwards.
+// view can still be refused afterwards. An overloaded gateway has no time for views that the next will outdate, so
+// there it waits for longer than a drag's step.
 void Scheduler::start_if_due(Frame& frame, Time now) {
   if (now < frame.not_before) return;
   const Stream& stream = streams_.at(frame.stream);
   const auto stands_in = [&](FrameId id) { return id != frame.id && delivery_.due(id) <= delivery_.due(frame.id); };
   const auto ahead = std::ranges::count_if(stream.frames, stands_in);
-  const bool can_wait = now < std::min(delivery_.last_refusal(frame.id) - 7 * kTick,
-                                       frame.times.arrived + (frame.times.finish - frame.times.arrived) / 4);
-  if (ahead > 0 && can_wait && (ahead > 2 || stream.pace.is_too_soon(now))) return;
+  const Time latest = delivery_.is_overloaded() ? frame.times.arrived + DragPace::kLongestDragGap
+                                                : delivery_.last_refusal(frame.id) - 7 * kTick;
+  const bool can_wait = now < std::min(latest, frame.times.arrived + (frame.times.finish - frame.times.arrived) / 4);
+  if (ahead > 0 && can_wait && (ahead > 2 || delivery_.is_pressed() || stream.pace.is_too_soon(now))) return;
   frame.has_started = true;
   note_timing("start frame={}", frame.id);
   host_.rank(frame.id, frame.request.view, frame.timestep);
@@ -112,7 +114,7 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
 FrameTerms Scheduler::terms_of(const Frame& frame, Style style) const {
   const FrameRequest& request = frame.request;
   FrameTerms terms{request.full_detail, request.needs_every_ray(),
-                         request.full_detail || request.limit_ms > kLongestInteractiveMs};
+                   request.full_detail || request.limit_ms > kLongestInteractiveMs};
   const std::string& user = streams_.at(frame.stream).user;
   std::set<StreamId> others;
   for (const auto& [id, other] : frames_) {
@@ -132,7 +134,9 @@ std::unique_ptr<FrameWork> Scheduler::make_work(Frame& frame, std::shared_ptr<co
   const Style style = ranked_view->style();
   fleet_.rates.meet(style);
   // Cancelled work is no load, and nor are its own stream's sketches.
-  const auto is_anothers = [&](const auto& other) { return other.second.any_work() && other.second.stream != frame.stream; };
+  const auto is_anothers = [&](const auto& other) {
+    return other.second.any_work() && other.second.stream != frame.stream;
+  };
   const bool is_alone = now < abandoned_ + kCancelledWorkShows && std::ranges::none_of(frames_, is_anothers);
   if (streams_.at(frame.stream).pace.is_at_rest())
     fleet_.prices.note_arrival(is_alone ? Seconds() : fleet_.backlog(Priority::normal, now));
@@ -264,7 +268,7 @@ void Scheduler::tick(Time now) {
   for (auto next = frames_.begin(); next != frames_.end();) {
     Frame& frame = next++->second;
     update_times(frame);
-    if (is_last_moment(frame, now) && is_outdated(frame)) {
+    if (is_outdated(frame) && now >= delivery_.last_notice(frame.id)) {
       supersede(frame);
     } else if (frame.work) {
       frame.work->tick(now);
@@ -309,7 +313,10 @@ void Scheduler::update_times(Frame& frame) {
 
 void Scheduler::refine(Frame& frame, Time now) {
   const Time longest_wait = frame.times.arrived + (frame.times.finish - frame.times.arrived) / 3;
-  if (frame.trial || now < std::min(speeds_known_from_, longest_wait) || !frame.work->is_pass_due(now)) return;
+  if (delivery_.is_overloaded() && delivery_.has_png(frame.id) && !frame.work->terms().is_patient)
+    frame.work->begin_no_more();
+  const bool waits = delivery_.is_pressed() && now < frame.times.rescue();
+  if (frame.trial || waits || now < std::min(speeds_known_from_, longest_wait) || !frame.work->is_pass_due(now)) return;
   const RayGrid densest = delivery_.expect_pass(frame.id, 0, now);
   update_times(frame);
   frame.work->want_pass(densest, now);
@@ -337,6 +344,7 @@ void Scheduler::advance(Frame& frame, Time now) {
     picture->due = delivery_.due(frame.id);
     picture->manifest.request = frame.request;
     picture->manifest.seq = frame.seq;
+    delivery_.begin_composing(frame.id, picture->cuts.grid, now);
     host_.compose(frame.id, std::move(*picture));
   } else if (work.is_over() && !has_png) {
     return give_up();
@@ -351,6 +359,7 @@ void Scheduler::advance(Frame& frame, Time now) {
 void Scheduler::composed(FrameId id, Png png, Time now) {
   Frame* frame = find(id);
   if (!frame) return;
+  delivery_.end_composing(id, frame->composing, now);
   const double ray_error = png.ray_error;
   // A frame that draws for others goes on for those whose time is not yet up.
   const bool draws_on = frame->times.last_joined && frame->composing.has_timeouts;
@@ -365,7 +374,7 @@ void Scheduler::composed(FrameId id, Png png, Time now) {
   if (ends_for(*frame, shortfall_of_png(*frame, fails_trial, now), now)) return;
   // A first picture does not wait for the next plan, unless that may show it to be the last.
   const bool is_first = frame->seq && !frame->is_shown && frame->composing.is_sketch;
-  if (!is_first) refine(*frame, now);
+  if (!is_first || delivery_.is_overloaded()) refine(*frame, now);
   const bool shows = is_kept && frame->seq && (is_first || delivery_.time_on_outlet(id) < kCheapPreview);
   frame->owes_preview = shows && !is_first && frame->work->wants_plan();
   if (shows && !frame->owes_preview) delivery_.show(id);

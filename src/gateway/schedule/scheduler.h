@@ -96,11 +96,11 @@ class Scheduler {
     bool has_started = false;  // Until then it waits behind an older view of its stream, or for memory.
     bool is_shown = false;
     bool owes_preview = false;  // Unless the plan that is being made shows its PNG to be the last.
-    bool is_forced = false;  // It lacked time, but its refusal would have been late.
+    bool is_forced = false;     // It lacked time, but its refusal would have been late.
     std::optional<Trial> trial;
     Delivery::Source composing;
     std::array<std::shared_ptr<const Subject>, kRayGrids> subjects;  // Of the grids that it has used.
-    std::unique_ptr<FrameWork> applicant;  // While its first sketch is planned.
+    std::unique_ptr<FrameWork> applicant;                            // While its first sketch is planned.
     std::unique_ptr<FrameWork> work;                                 // Once it has been admitted.
     std::stop_source ending;                                         // Stops whatever other threads are doing for it.
 
