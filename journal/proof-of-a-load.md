@@ -41,7 +41,8 @@ The errors of the mass, with at least so many voxels across the grid, along its 
 | a tube 35 times as long as it is wide | +0.08% | 256 | −0.06% | 2,048 |
 | the worst of twelve others | +0.40% | | +0.40% | |
 
-The loader takes 12, 24 and 10. A cylinder's flat faces would need 125 voxels between them, so the voxels' size is chosen to end on them instead.
+The loader takes 12, 24 and 16. That is [too few](bugs/wedge-along-a-diagonal-is-refused.md) for a face that runs along the voxels' rows or diagonals, whose errors do not cancel. Such a face is split until its stairs lie within 0.3% of the grid's thickness from it.
+A cylinder's flat faces could need 170 voxels between them for that, so the voxels' size is chosen to end on them instead.
 
 ## Particles
 

@@ -110,6 +110,11 @@ SHAPES = {
     "a long tube": ("cylindrical", (np.linspace(0, 1, 5), np.linspace(0, 130, 9), ROUND)),
     "a flared disc": ("spherical", (np.linspace(0.6, 1, 9), np.pi / 2 + np.linspace(-0.07, 0.07, 3), ROUND)),
     "a jet": ("spherical", (np.geomspace(0.1, 1, 9), np.linspace(0, 0.2, 3), ROUND)),
+    "an eighth of a disc": (
+        "cylindrical",
+        (np.geomspace(0.4, 2.5, 9), np.r_[0, 0.25, 0.5], np.linspace(0, np.pi / 4, 5)),
+    ),
+    "a wedge within the diagonals": ("spherical", (np.r_[1.0, 2, 3], POLES[2:7], np.linspace(-0.785, 0.785, 5))),
     "a wedge": ("spherical", (np.linspace(0.5, 1, 5), POLES, np.linspace(-0.1, 0.1, 3))),
 }
 

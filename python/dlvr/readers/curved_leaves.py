@@ -13,20 +13,18 @@ from ..processes import in_processes
 from ..tiers import Tiers
 from ..tree import Splitter, Tree
 from ..volume import Volume
+from .curved_faces import Faces
 from .edges import require_curved_kept, rules_for
 from .pasting import Floats, Indices, Mask
 from .proof import Totals, by_field
-from .shells import MOST_OFF_A_FLAT_FACE, TURN, Cubes, CurvedGrid, Resampled, domain_of
+from .shells import TURN, Cubes, CurvedGrid, Resampled
 
 if TYPE_CHECKING:
     from .yt_field import Field
 
 _ROUNDING = 1e-6
 _JOBS_A_PROCESS = 16
-_CURE = "A deeper --max-tier, or a smaller box with --min and --max, gives smaller voxels (max_tier=, low= and high=)."
-
-# A voxel at the grid's edge counts whole or not at all. To keep the volume to 1%, there are at least so many there.
-_ACROSS_THE_GRID, _ALONG_THE_OUTER_RADIUS, _ALONG_THE_INNER_RADIUS = 12, 24, 10
+_CURE = "If you gave --max-tier (max_tier=), raise it."
 
 
 def _least_in(widths: Floats, firsts: Indices, stops: Indices) -> Floats:
@@ -69,33 +67,6 @@ def _has_smaller_cells(grid: CurvedGrid, extents: Floats, size: float) -> Indice
     return rows[np.minimum(_least_in(np.diff(r), *shells), np.minimum(heights, radius * np.diff(phi).min())) < size]
 
 
-def _is_coarse_at_edge(grids: Sequence[CurvedGrid], domain: Floats, extents: Floats, cubes: Cubes) -> Mask:
-    """Which of these boxes meet a face of the domain that needs smaller voxels, however large its cells are."""
-    (inner, outer), (south, north), (first, last) = domain
-    is_cylindrical, step = grids[0].is_cylindrical, cubes.step * (1 - _ROUNDING)
-    first_shell = min(grid.edges[0][1] for grid in grids)
-    arcs = np.maximum(extents[0, 0], first_shell) / _ACROSS_THE_GRID
-    faces = [(0, outer, min((outer - inner) / _ACROSS_THE_GRID, outer / _ALONG_THE_OUTER_RADIUS))]
-    if inner * _ALONG_THE_INNER_RADIUS > first_shell:
-        faces.append((0, inner, min((outer - inner) / _ACROSS_THE_GRID, inner / _ALONG_THE_INNER_RADIUS)))
-    for end in south, north:
-        if not is_cylindrical and abs(math.sin(end)) > _ROUNDING:
-            faces.append((1, end, arcs * (north - south)))
-        elif is_cylindrical and cubes.shape[0] > 1:
-            off = abs(math.remainder(end - cubes.start[2], cubes.step))
-            faces.append((1, end, 0 if off > MOST_OFF_A_FLAT_FACE * (north - south) else math.inf))
-    if last - first < TURN * (1 - _ROUNDING):
-        faces += [(2, end, arcs * (last - first)) for end in (first, last)]
-
-    def meets(axis: int, low: float, high: float) -> Mask:
-        apart = extents[axis].mean(axis=0) - (low + high) / 2
-        apart = (apart + math.pi) % TURN - math.pi if axis == 2 else apart
-        return np.asarray(abs(apart) <= (np.ptp(extents[axis], axis=0) + high - low) / 2)
-
-    is_coarse = np.any([meets(axis, end, end) & (step > longest) for axis, end, longest in faces], axis=0)
-    return np.asarray(is_coarse & np.all([meets(axis, *ends) for axis, ends in enumerate(domain)], axis=0))
-
-
 class CurvedLeaves:
     """A LeafMesh, whose grids give all its fields. `cubes` are the voxels of tier 0. A plain array has no `fields`."""
 
@@ -117,14 +88,14 @@ class CurvedLeaves:
         self.place = {"origin": cubes.start.tolist(), "spacing": [cubes.step] * 3, "length_units": cubes.units}
 
     def splitter(self, block: int) -> Splitter:
-        domain = domain_of(self._grids)
+        faces = Faces(self._grids)
 
         def split(tier: int, places: Indices) -> Mask:
             cubes = self._cubes.refined(tier)
             corners = places * block, np.minimum(places * block + block, cubes.shape[::-1])
             lows, highs = (cubes.start + cubes.step * it for it in corners)
             extents = _extents(lows, highs, self._grids[0].is_cylindrical)
-            is_split = _is_coarse_at_edge(self._grids, domain, extents, cubes)
+            is_split = faces.need_smaller_voxels(extents, cubes)
             for grid in self._grids:
                 is_split[_has_smaller_cells(grid, extents, cubes.step * (1 - _ROUNDING))] = True
             return is_split

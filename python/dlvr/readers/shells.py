@@ -32,7 +32,7 @@ Box = tuple[slice, ...]
 TURN = 2 * math.pi
 _MOST_VOXELS_A_SIDE = 1 << 16
 ROOT_SIDE = 64  # Voxels of tier 0 along the box's longest side, unless it is thin.
-MOST_OFF_A_FLAT_FACE = 0.004  # Of a cylinder's height.
+MOST_OFF_A_FACE = 0.003  # The share of a grid's thickness by which the voxels may miss one of its faces.
 _FEW_VOXELS = 8  # Along a side. The last must then end where the box does.
 _LEAST_ACROSS_A_TUBE = 48
 _MOST_USUAL_SIDE = 4096
@@ -70,7 +70,7 @@ def _fitted(step: float, lengths: Floats, faces: Floats | None, is_root: bool) -
     least, length = 0 if is_root else lengths.max() / _MOST_USUAL_SIDE, lengths.min()
     is_whole_height = faces is not None and np.allclose(faces, [0, lengths[2]], 0, 1e-6 * lengths[2])
     if is_root and faces is not None and not is_whole_height and 0 <= faces[0] < faces[1] <= lengths[2]:
-        slack, steps = MOST_OFF_A_FLAT_FACE * np.ptp(faces), (faces[1] / count for count in itertools.count(1))
+        slack, steps = MOST_OFF_A_FACE * np.ptp(faces), (faces[1] / count for count in itertools.count(1))
         length = next(it for it in steps if abs(math.remainder(faces[0], it)) <= slack)
         length *= 2 ** max(math.floor(math.log2(step / length)), 0)  # A deeper tier may end there too.
     elif is_whole_height:
