@@ -13,7 +13,7 @@ yt reads what a file lacks as zeros, and a name says nothing of which run wrote 
 | Look for a process that has the file open | Not built. It sees only this machine, and the simulation runs on others. |
 | **At once, unless it is in HDF5 and has a stretch of its filling** | Absent chunks and holes show most pauses. What HDF5 has filled in advance shows as 16 zeros in a row. A true field of zeros then only waits for the next output. |
 
-Other formats are written in sequence, so an unfinished one cannot be read, or has a hole.
+Other formats are written in sequence, so an unfinished one cannot be read, or has a hole. RAMSES is the exception, since yt ignores a short read, so its records are counted.
 
 ## How parts share a run
 

@@ -6,9 +6,11 @@ import os
 from types import SimpleNamespace
 
 import pytest
+from mesh_files import ramses
 
 import dlvr
 from dlvr import room
+from dlvr.readers.finished import gap_in
 from dlvr.readers.outputs import files_of, later_ones, listed
 
 
@@ -64,6 +66,15 @@ def test_an_output_is_not_its_neighbours(touch):
     for folder in "hdf5", "run5":
         names = touch(*(f"{folder}/plot{number}.hdf5" for number in (4, 5, 15)))
         assert [list(map(os.fspath, files_of(name))) for name in names] == [[name] for name in names]
+
+
+def test_ramses_cut_short_anywhere_is_unfinished(tmp_path):
+    files = files_of(ramses(tmp_path))
+    assert not gap_in(files)
+    (gas,) = tmp_path.glob("*/hydro_*")
+    for size in reversed(range(0, gas.stat().st_size, 4)):
+        os.truncate(gas, size)
+        assert "cut short" in gap_in(files), size
 
 
 @pytest.mark.parametrize(

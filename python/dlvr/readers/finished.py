@@ -14,6 +14,7 @@ from ..metadata.hdf5 import hdf5_gap
 from ..metadata.holes import hole_between
 from ..metadata.surroundings import is_bare_dimension
 from .outputs import files_of, stamp_of_files
+from .ramses_records import is_cut_short
 
 _HDF5_MAGIC = b"\x89HDF\r\n\x1a\n"
 _VALUES_AT_ONCE = 1 << 22
@@ -39,6 +40,8 @@ def _arrays_in(path: Path, is_wanted: Callable[[Any], bool]) -> Iterator[Any]:
 
 
 def _gap_in(path: Path) -> str:
+    if is_cut_short(path):
+        return "A file is cut short."
     with path.open("rb") as file:
         hole = hole_between(file.fileno(), 0, path.stat().st_size)
     if not _is_hdf5(path):
