@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import h5py
 import mesh_files
 import numpy as np
 import pytest
@@ -261,3 +262,36 @@ def test_so_are_deposits_that_lose_particles(monkeypatch, deposit):
     monkeypatch.setattr(yt_particles, "_made_by_yt", lambda *arguments: 0.98 * made(*arguments))
     with pytest.raises(BadVolume, match="integral 2% too low"):
         saved(from_yt(run, field, 3))
+
+
+def snapshot(path, places, files=1, total=None):
+    """One file of Gadget's, with particles of mass 1 in a box of 1."""
+    counts = np.int32([0, 1, 0, 0, 0, 0])
+    with h5py.File(path, "w") as file:
+        header = file.create_group("Header").attrs
+        header.update(NumPart_ThisFile=counts * len(places), NumPart_Total=counts * (total or len(places)))
+        header.update(NumFilesPerSnapshot=files, MassTable=np.zeros(6), BoxSize=1.0, Time=3.0, Redshift=0.0)
+        header.update(Omega0=0.0, OmegaLambda=0.0, HubbleParam=1.0)
+        file["PartType1/Coordinates"], file["PartType1/Masses"] = places, np.ones(len(places))
+        file["PartType1/ParticleIDs"] = np.arange(len(places))
+    return path
+
+
+def counted(path, **options):
+    return saved(from_yt(path, ("deposit", "all_count"), 2, periodic="", **options)).sum()
+
+
+def test_a_snapshot_that_lacks_a_file_is_refused(tmp_path):
+    places = np.random.default_rng(0).random((3, 50, 3))
+    for run, files in ("whole", 3), ("part", 2):
+        for number in range(files):
+            snapshot(tmp_path / f"{run}.{number}.hdf5", places[number], 3, 150)
+    assert counted(tmp_path / "whole.0.hdf5") == 150
+    with pytest.raises(BadVolume, match="3 files, and yt finds 2"):
+        counted(tmp_path / "part.0.hdf5")
+    assert counted(tmp_path / "part.0.hdf5", sparse=True) == 100
+
+
+def test_so_is_one_with_particles_beyond_its_box(tmp_path):
+    with pytest.raises(BadVolume, match=r"too low.*bounding_box"):
+        counted(snapshot(tmp_path / "run.hdf5", ball()[0] - 0.3))

@@ -73,10 +73,22 @@ def further_files(dataset: Any) -> list[Path]:
     return sorted(path for path in {Path(name).resolve() for name in names} - known if path.is_file())
 
 
+def _absent_parts(dataset: Any) -> str:
+    """A snapshot of particles says how many files it has, but yt reads those that it finds."""
+    parts, header = getattr(dataset.index, "data_files", ()), dataset.parameters
+    stated, found = header.get("NumFilesPerSnapshot", header.get("NumFiles", 0)), len({it.filename for it in parts})
+    if not 0 < found < np.max(stated):
+        return ""
+    total = np.sum(header.get("NumPart_Total", header.get("Nall", np.inf)), dtype=float)
+    total += 2**32 * np.sum(header.get("NumPart_Total_HighWord", 0), dtype=float)
+    is_joined = sum(sum(it.total_particles.values()) for it in parts) >= total
+    return "" if is_joined else f"Its header says that it has {np.max(stated)} files, and yt finds {found}."
+
+
 def watch(found: Described, dataset: Any) -> None:
     """Has a volume that is read from this dataset of yt's checked as one from a plain file is."""
     stamp = stamp_of_files(files := [*files_of(dataset), *further_files(dataset)])
-    found.find_gap = lambda _: gap_in(files)
+    found.find_gap = lambda _: _absent_parts(dataset) or gap_in(files)
     found.has_changed = lambda: not all(map(Path.exists, files)) or stamp_of_files(files) != stamp
 
 

@@ -171,6 +171,8 @@ class ParticleGrid:
 
 
 def _made_by_yt(field: Field, sizes: Indices, low: Indices, high: Indices) -> Floats:
+    from yt.utilities.exceptions import YTBoundsDefinitionError
+
     mesh, dataset = field.mesh, field.mesh.dataset
     first, stop = np.maximum(low - _PADDING, 0), np.minimum(high + _PADDING, sizes)
     grid = dataset.arbitrary_grid(mesh.corner(sizes, first), mesh.corner(sizes, stop), stop - first)
@@ -184,7 +186,10 @@ def _made_by_yt(field: Field, sizes: Indices, low: Indices, high: Indices) -> Fl
         return deposit(_off_faces(np.asarray(places), mesh.left, mesh.right, sizes), *others, **options)
 
     grid.deposit = deposit_off_faces
-    values = dataset.field_info[field.name](grid)
+    try:
+        values = dataset.field_info[field.name](grid)
+    except YTBoundsDefinitionError as error:
+        raise BadVolume(f"{field.name} needs two voxels along each axis. Choose a plain deposit.") from error
     del grid.deposit  # Or the cycle keeps its particles in memory.
     if values.ndim != 3:
         raise list_of_particles(field)
