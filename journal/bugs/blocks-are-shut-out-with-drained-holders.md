@@ -8,6 +8,8 @@
 
 **Fix.** The signed note and the gateway's own file say whether the holder was only drained. Such a holder is marked as drained but not revoked. It takes no more copies and no recovery waits for it, and the director ends its drain on the usual evidence. Holders that still shut it out are told to let it in. `dlvr keys revoke` makes a drained holder a distrusted one, which is shut out at once.
 
+**Found in the fix,** by another tester, a model: a back-up from between a holder's drain and its revocation turned the notes back into `drained`, so a second loss let it in. Holders now also say which are distrusted, and the catalog takes that over.
+
 **Not chosen.** Refusing the uploads is not possible, since the same holders look just so if nobody was drained. Shutting out at once during a recovery, when no upload can have happened, fails on a back-up that was made after those uploads.
 
 **Cost.** After a restore, a drained holder that is on the operator's list can connect until its copies are off the record, which is some seconds after the recovery. Notes that no upgraded gateway has signed anew count as distrust.

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+
 import pytest
 
 from harness import Cluster, Node, StartCluster, wait_for
@@ -72,14 +74,33 @@ def test_drained_holders_that_are_down_with_such_blocks_are_awaited_across_a_res
     await_hand_over(cluster, new)
 
 
-def test_a_drained_holder_that_was_then_distrusted_is_shut_out_at_once(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("is_half_forgotten_first", [False, True])
+def test_a_drained_holder_that_was_then_distrusted_is_shut_out_at_once(
+    start_cluster: StartCluster, is_half_forgotten_first: bool
+) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=4)
     noise = Noise(cluster, side=1).put_all()
     stolen = next(holder for holder in noise.holders(0) if holder.group == cluster.holders[0].group)
-    cluster.back_up(cluster.dir / "old.db")
+    cluster.back_up(cluster.dir / "first.db")
     cluster.run("drain", stolen.id)
-    assert cluster.call("PUT", f"/v1/holders/{stolen.id}/revoked").status == 200
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run("keys revoke", stolen.id)
+    if is_half_forgotten_first:
+        restore(cluster, cluster.holders)
+        cluster.run("recover")
+        cluster.run("drain", stolen.id)  # It ends once the holders have their notes.
+    (cluster.dir / "first.db").replace(cluster.dir / "old.db")
     cluster.gateways[0].wipe()
     restore(cluster, cluster.holders)
     wait_for(lambda: is_draining(cluster, stolen), "the note of its revocation", pause_s=0.001)
     assert cluster.revoked() == [stolen.id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any recovery after a drain")
+def test_such_blocks_outlast_a_second_loss_while_the_drained_holders_are_down(start_cluster: StartCluster) -> None:
+    cluster, new = save_on_drained_holders(start_cluster)
+    restore(cluster, cluster.holders[3:])
+    with contextlib.suppress(AssertionError):
+        wait_for(lambda: cluster.revoked() == LEAVERS, "them to be shut out", 60)
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: new.get(0).status == 200, "the block", 15)

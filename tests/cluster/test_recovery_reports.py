@@ -9,6 +9,7 @@ import pytest
 from catalog_records import lose_catalog
 from harness import StartCluster, wait_for
 from test_forgetful_catalog import only_these_run, restore
+from test_hidden_damage import read_only_while
 from test_hidden_datasets import delete_without, hidden_names
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise, is_saved, status_of
@@ -92,3 +93,14 @@ def test_a_restore_leaves_a_name_with_the_dataset_that_took_it_from_a_kept_one(s
         if is_hidden:
             cluster.run("hidden keep", "noise")
     assert len(status_of(cluster)["datasets_by_name"]) == 2
+
+
+def test_an_unsettled_change_asks_to_start_no_holder_that_runs(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=3)
+    cluster.run("token create", "eve")
+    for holder in cluster.holders[1:]:
+        holder.restart(read_only_while(cluster.dir / "read-only"))
+    cluster.wait_until_serving()
+    (cluster.dir / "read-only").touch()
+    said = cluster.run("token revoke", "eve", check=False).stderr
+    assert "Start these" not in said and "which are up" in said and "h1, h2" in said

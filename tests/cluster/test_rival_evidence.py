@@ -202,3 +202,32 @@ def test_a_deletion_does_not_wait_until_a_recovery_has_read_the_blocks(start_clu
         assert status_of(cluster)["recovering"]
     await_recovery(cluster)
     assert datasets_of(cluster).keys() == {"kept"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a choice between rivals is on no lasting record")
+def test_a_choice_between_two_saved_contents_outlasts_the_catalog(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    first, second = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    take_images(cluster)
+    only_these_run(cluster, cluster.holders[:3])
+    first.put_all()
+    pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
+    second.put_all()
+    lose_catalog_with_all_holders_up(cluster)
+    cluster.run("recover", "--prefer", "h3")
+    assert "rival contents" not in lose_catalog_with_all_holders_up(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="holders with blocks of another time take no copies")
+def test_a_drain_can_use_the_holders_of_a_timeline_that_was_not_chosen(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
+    take_images(cluster)
+    only_these_run(cluster, cluster.holders[:3])
+    append_and_save(cluster, 1)
+    pass_images_off_as_a_power_cut(cluster, cluster.holders[3:])
+    append_and_save(cluster, 3)
+    lose_catalog_with_all_holders_up(cluster)
+    cluster.run("recover", "--prefer", "h3", check=False)
+    cluster.run("drain", "--no-wait", "h3")
+    wait_for(lambda: cluster.call("POST", "/v1/holders/h3/drain/check").json().get("done"), "the drain", 20, 1)

@@ -160,6 +160,9 @@ bool CatalogMemory::plan_holders(const Directory& directory, Txn& txn) const {
     return true;
   }
   return std::ranges::any_of(seen_.holders(), [&](const auto& holder) {
+    // Releases up to 0.6.0 did not note which were only drained.
+    const auto known = directory.holders.find(holder.first);
+    if (known != directory.holders.end() && known->second.revoked()) return false;
     return holder.second.revoked() && revoke_holder_again(directory, holder.first, holder.second.drained(), txn);
   });
 }

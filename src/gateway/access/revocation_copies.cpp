@@ -141,8 +141,10 @@ Async<> RevocationCopies::ask(HolderId holder, Told& told) {
     if (!is_in_force(hash)) continue;
     if (reported_tokens_.insert(hash).second) context_.catalog.changed().notify_all();
   }
+  const std::set<std::string> distrusted(reply.message.distrusted().begin(), reply.message.distrusted().end());
   for (const auto& [name, revocation] : reply.message.revoked_holders()) {
-    if (!holders_.contains(name) || holders_.at(name) == Leaver::draining_again) learn_of_holder(revocation);
+    const Leaver noted = distrusted.contains(name) ? Leaver::distrusted : Leaver::drained;
+    if (!holders_.contains(name) || holders_.at(name) < noted) learn_of_holder(revocation);
   }
   if (reply.message.are_the_same()) told.tokens_had = asked;
   const bool had_enough = has_heard_enough();

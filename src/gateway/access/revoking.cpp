@@ -54,7 +54,8 @@ void record_admin_token(const Directory& directory, const std::string& gateway, 
 
 bool remembers_revocation(const Directory& directory, const std::string& name, bool was_drained) {
   const auto holder = directory.holders.find(name);
-  return holder != directory.holders.end() && (holder->second.revoked() || (was_drained && holder->second.drained()));
+  if (holder == directory.holders.end()) return false;
+  return holder->second.drained() ? was_drained : holder->second.revoked();
 }
 
 bool revoke_holder_again(const Directory& directory, const std::string& name, bool was_drained, Txn& txn) {

@@ -27,6 +27,7 @@ LostTokenNotes::LostTokenNotes(Node& node, StorageWorkers& workers, WriterLists&
   if (state == NoteState::damaged || state == NoteState::unreadable) folder.set_gaps(true);
   is_unread_ = state == NoteState::unreadable;
   add(note);
+  distrusted_ = {note.distrusted().begin(), note.distrusted().end()};
   saved_version_ = version_;
   node.router().serve<wire::AskLostTokens, wire::LostTokens>(Role::gateway,
                                                              [this](auto call) { return answer(std::move(call)); });
@@ -38,6 +39,7 @@ wire::LostTokens LostTokenNotes::all() const {
   wire::LostTokens tokens;
   tokens.mutable_hashes()->Add(hashes_.begin(), hashes_.end());
   tokens.mutable_revoked_holders()->insert(revoked_holders_.begin(), revoked_holders_.end());
+  tokens.mutable_distrusted()->Add(distrusted_.begin(), distrusted_.end());
   return tokens;
 }
 
@@ -56,6 +58,8 @@ Async<Parcel<wire::LostTokens>> LostTokenNotes::answer(Incoming<wire::AskLostTok
 
 Async<Parcel<wire::LostTokens>> LostTokenNotes::keep(Incoming<wire::KeepLostTokens> call) {
   add(call.message);
+  for (const auto& [name, revocation] : call.message.revoked_holders()) distrusted_.insert(name);
+  for (const std::string& name : call.message.drained()) distrusted_.erase(name);
   writers_.learn(call.message);
   const std::function save_all = [this] { return save(); };
   for (const uint64_t wanted = version_; saved_version_ < wanted;) co_await saving_.run_or_join(0, save_all);

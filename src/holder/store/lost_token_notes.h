@@ -32,6 +32,7 @@ class LostTokenNotes {
   std::set<std::string> hashes_;
   uint64_t digest_ = 0;
   std::map<std::string, std::string> revoked_holders_;
+  std::set<std::string> distrusted_;
   uint64_t version_ = 0, saved_version_ = 0;
   SingleFlight<int> saving_;
 };
