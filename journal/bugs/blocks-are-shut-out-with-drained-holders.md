@@ -14,6 +14,6 @@
 
 **Cost.** After a restore, a drained holder that is on the operator's list can connect until its copies are off the record, which is some seconds after the recovery. Notes that no upgraded gateway has signed anew count as distrust.
 
-**Limit.** If the catalog is lost again before the others have ever returned, and the drained holders are down during that recovery, nothing is on record for them and they are shut out. That looks like any recovery after a drain. Waiting for them would leave every destroyed machine's keys valid.
+**A first version** also shut out a holder that was down, once nothing was on record for it. That lost the blocks if the catalog was lost again before the others had ever returned, and the drained holders were down during that recovery. It looks like any recovery after a drain, so such a holder now stays `draining` until it is searched, left off the operator's list, or drained by hand. Its keys work until then.
 
 **Test.** `test_forgotten_drains.py`. The model test no longer excuses such uploads, and requires each saved block to be on a holder that is not shut out.

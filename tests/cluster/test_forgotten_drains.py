@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import contextlib
+import time
 
 import pytest
 
@@ -96,11 +96,30 @@ def test_a_drained_holder_that_was_then_distrusted_is_shut_out_at_once(
     assert cluster.revoked() == [stolen.id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any recovery after a drain")
 def test_such_blocks_outlast_a_second_loss_while_the_drained_holders_are_down(start_cluster: StartCluster) -> None:
     cluster, new = save_on_drained_holders(start_cluster)
     restore(cluster, cluster.holders[3:])
-    with contextlib.suppress(AssertionError):
-        wait_for(lambda: cluster.revoked() == LEAVERS, "them to be shut out", 60)
+    wait_for(lambda: (status := status_of(cluster))["repair"]["current"] and not status["recovering"], "the recovery")
+    time.sleep(8)  # The director looks at such drains every second or two.
+    assert cluster.revoked() == []
     only_these_run(cluster, cluster.holders)
-    wait_for(lambda: new.get(0).status == 200, "the block", 15)
+    await_hand_over(cluster, new)
+
+
+@pytest.mark.parametrize("word", ["list", "drain"])
+def test_a_drained_holder_that_is_gone_is_shut_out_on_the_operators_word(
+    start_cluster: StartCluster, word: str
+) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=4)
+    noise, (gone, *others) = Noise(cluster, side=2).put_all(), cluster.holders
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run("drain", gone.id)
+    gone.wipe()
+    if word == "list":
+        cluster.nodes.remove(gone)
+    restore(cluster, others)
+    if word == "drain":
+        assert "h0" not in cluster.run("recover").stdout
+        cluster.run("drain", gone.id)
+    wait_for(lambda: cluster.revoked() == [gone.id], "it to be shut out")
+    noise.wait_until_whole()

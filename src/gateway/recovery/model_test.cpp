@@ -413,7 +413,7 @@ class History {
   void drain_again() {
     const std::vector<HolderId> heirs = catalog_.leavers.empty() ? std::vector<HolderId>() : choose_homes();
     for (const HolderId leaver : catalog_.leavers) {
-      if (directory_.recovering || is_shut_out(leaver) || heirs.size() < kCopies) continue;
+      if (directory_.recovering || is_shut_out(leaver) || !holders_[leaver].is_up || heirs.size() < kCopies) continue;
       copy_all_to(heirs);
       const auto is_on_record = [&](const auto& entry) { return catalog_.homes.at(entry.first).contains(leaver); };
       if (std::ranges::none_of(catalog_.blocks, is_on_record)) shut_out(leaver);

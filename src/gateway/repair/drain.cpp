@@ -469,7 +469,10 @@ Async<> end_former_drains(Context& context, Revocations& revocations) {
     if (!context.directs() || !context.has_reminded_catalog || context.catalog.directory().recovering) continue;
     std::vector<std::string> holders;
     for (const auto& [name, record] : context.catalog.directory().holders) {
-      if (record.draining() && !record.emptying() && !record.revoked()) holders.push_back(name);
+      // It may have taken blocks that a second loss has taken off the record, and only its disk can tell.
+      const bool awaits_search = record.drained() && context.roster.find(record.id())->has_failed() &&
+                                 !is_kept_out(context.catalog.directory(), record.id());
+      if (is_released(record) && !record.revoked() && !awaits_search) holders.push_back(name);
     }
     if (holders == last_left.first && Clock::now() < due) continue;
     uint64_t copies_left = 0;
