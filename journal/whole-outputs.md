@@ -24,4 +24,4 @@ Other formats are written in sequence, so an unfinished one cannot be read, or h
 | **Give each part whole timesteps, by their numbers** | No two writers meet in a timestep, and the readers lose all their code for some leaves only. |
 
 The cost is that one output is now read by one machine, on all its cores. A run of fewer outputs than machines leaves some idle.
-Two parts could still read two runs. So each first compares the latest timestep that is ready, which costs at most one more output. Parts that start together on two different runs are not noticed.
+Two parts could still read two runs. So each compares the latest timestep that another has made ready, before its own and after them, which costs at most two more outputs. The second look came from a tester, who started two parts together. The later one then fails, but only when both have saved.

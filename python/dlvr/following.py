@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import os
 import time
 import warnings
@@ -83,16 +84,19 @@ class _Follower:
             if may_go_on:
                 _require_no_sign_of_a_pause(batch[0])
             (self._compare if is_again else self._load)(batch)
-        except Unreadable as error:
-            if not may_go_on:
+        except BadVolume as error:
+            # Once an output has loaded, the options are right, and what the newest lacks may be yet to come.
+            if not (may_go_on and (isinstance(error, Unreadable) or (self._loaded and not is_again))):
                 raise
             self._held_back = batch[0], self._seen[batch[0]][0]
             warnings.warn(f"waiting for the newest output to change, or for the next, since: {error}", stacklevel=1)
-            return False
-        self._loaded |= {path: self._seen.pop(path)[0] for path in batch}
-        self._replaced.difference_update(batch)
-        self.busy_at = self.busy_at if has_run_ended else time.monotonic()
-        return True
+        else:
+            self._loaded |= {path: self._seen.pop(path)[0] for path in batch}
+            self._replaced.difference_update(batch)
+            self.busy_at = self.busy_at if has_run_ended else time.monotonic()
+            return True
+        gc.collect()  # The error has kept the file open, and locked against its writer.
+        return False
 
 
 def _require_no_sign_of_a_pause(path: str) -> None:

@@ -9,7 +9,7 @@ import logging
 import math
 import re
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, fields
 from functools import partial
@@ -293,11 +293,13 @@ class _Saver:
         def timestep(number: int, dataset: Json) -> int:
             return int(dataset["first_timestep"]) + number - numbers[0]
 
-        ready = [n for n in numbers if all(timestep(n, it) in it["ready"] for it in datasets.values())]
-        own = [number for number in numbers if timestep(number, first) % run.part[1] == run.part[0]]
-        own = [number for number in own if run.compare_all or number == own[-1] or number not in ready]
-        # If another part has read another version of the run, its latest output shows that.
-        witness = [number for number in ready[-1:] if number not in own]
+        def ready_in(known: Iterable[Json]) -> list[int]:
+            pairs = list(zip(datasets.values(), known, strict=True))
+            return [n for n in numbers if all(timestep(n, it) in now["ready"] for it, now in pairs)]
+
+        ready = ready_in(datasets.values())
+        share = [number for number in numbers if timestep(number, first) % run.part[1] == run.part[0]]
+        own = [number for number in share if run.compare_all or number == share[-1] or number not in ready]
         self._bar.done[np.setdiff1d(numbers, own)] = 1
 
         def save_one(number: int, cores: int) -> None:
@@ -306,9 +308,19 @@ class _Saver:
             self._send(number, sent, cores)
             gc.collect()  # yt's datasets are cycles.
 
-        for some in filter(None, [witness, own]):
-            at_once = min(self._most_at_once, len(some))
+        def save_all(some: Sequence[int]) -> None:
+            at_once = min(self._most_at_once, len(some) or 1)
             in_processes(partial(save_one, cores=-(-run.cores // at_once)), some, at_once, self._bar.show)
+
+        # If another part reads another version of the run, its latest output shows that: before this part, or after.
+        save_all(witness := [number for number in ready if number not in share][-1:])
+        save_all(own)
+        if run.part[1] > 1:
+            known = run.find_datasets()
+            others = [
+                number for number in ready_in(known[n] or it for n, it in datasets.items()) if number not in share
+            ]
+            save_all([number for number in others[-1:] if number not in witness])
 
     def _read(self, number: int, block: int, cores: int) -> Sequence[Tiers]:
         step = self._steps[number]

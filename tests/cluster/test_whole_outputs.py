@@ -11,6 +11,7 @@ import pytest
 from plotfiles import Blocks, athdf, plotfile
 
 import dlvr
+from dlvr.upload import make_room
 
 BLOCKS = Blocks((16, 16, 16), [], None)
 
@@ -114,6 +115,17 @@ def test_following_waits_out_a_pause(client, tmp_path, monkeypatch, request, lay
     assert means(client, name) == [2]
 
 
+def test_following_waits_for_a_field_that_the_newest_output_lacks(client, tmp_path, monkeypatch):
+    def write(time, name):
+        athdf(tmp_path / f"a.{time:05}.athdf", BLOCKS, {name: lambda x, y, z: time + 1.0}, time)
+
+    write(0, "rho"), write(1, "press")
+    between_polls(monkeypatch, lambda: write(1, "rho"))
+    with pytest.warns(UserWarning, match="waiting for the newest.*no field"):
+        client.ingest("lacking", "a.*.athdf", "density", follow=10)
+    assert means(client, "lacking") == [1, 2]
+
+
 def test_true_zeros_are_loaded_once_the_run_has_gone_on_or_ended(client, tmp_path, monkeypatch):
     def write(time):
         athdf(tmp_path / f"a.{time:05}.athdf", BLOCKS, {"rho": lambda x, y, z: 2.0, "vel3": lambda x, y, z: 0.0}, time)
@@ -160,6 +172,21 @@ def test_a_part_refuses_another_version_of_the_run(client, write):
     with pytest.raises(dlvr.Refused) as refusal:
         client.ingest("rerun", [write(0, 5.0), write(1, 6.0)], "density", part=(1, 2))
     assert refusal.value.status == 409 and means(client, "rerun") == [1]
+
+
+def test_parts_that_start_together_on_two_versions_do_not_both_succeed(client, write, monkeypatch):
+    ours, theirs = [write(0), write(1)], [write(time, 5.0, f"other{time}") for time in (0, 1)]
+
+    def room_for_both(*arguments):
+        dataset = make_room(*arguments)
+        monkeypatch.setattr("dlvr.runs.make_room", make_room)
+        client.ingest("together", theirs, "density", part=(1, 2))
+        return dataset
+
+    monkeypatch.setattr("dlvr.runs.make_room", room_for_both)
+    with pytest.raises(dlvr.Refused) as refusal:
+        client.ingest("together", ours, "density", part=(0, 2))
+    assert refusal.value.status == 409
 
 
 def test_parts_that_start_while_the_run_grows_leave_no_hole(client, write):
