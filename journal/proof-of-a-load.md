@@ -60,6 +60,22 @@ The two runs of `bench/meshes.py`, with three of the blast's outputs. The releas
 
 The later figures include the other changes to the loader of that time.
 
+A thin curved grid with under twelve cells across it takes more leaves than before, and a tester, a model, saw about twice the time. `from_yt` sums a Cartesian mesh's cells in a pass of their own.
+
+## Real outputs
+
+Against each code's own sum of the mass:
+
+| code | runs | worst error |
+|---|---|---|
+| Athena++, Cartesian, with and without ghost zones | 4, in one to three dimensions, refined or stretched | 3e-6, which is its sum's printed precision |
+| Athena++, cylindrical and spherical, likewise | 7: discs, wedges and stars | 0.19% |
+| Castro, Cartesian, with ratios of 2 and 4 | 2 | 5e-11 |
+| Castro in r and z | 2 | 0.34% |
+
+Castro refuses ratios that differ by axis, so those were tried only on files that the tests write.
+Of 360 random discs, stars and wedges with densities down to r⁻⁴, the worst was 0.96% off. Of 120 random boxes that cut a curved grid, five refined loads were refused.
+
 ## What went wrong
 
 - The first smoothing worked on every test's particles, and refused every real snapshot: yt's fluid `gas` has no positions of its own. The case passed, since it accepts a refusal.
@@ -68,4 +84,4 @@ The later figures include the other changes to the loader of that time.
 
 ## What it cannot see
 
-Values or corners that yt misreads. Plain arrays' edges that are guessed from centres: the arithmetic centres of logarithmic shells are a geometric series too, and nothing tells the two apart.
+Values or corners that yt misreads. Deposits that are means, or that a user has added, have no sum that the loader knows. Plain arrays' edges that are guessed from centres: the arithmetic centres of logarithmic shells are a geometric series too, and nothing tells the two apart.

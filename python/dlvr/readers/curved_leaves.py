@@ -24,7 +24,7 @@ if TYPE_CHECKING:
 
 _ROUNDING = 1e-6
 _JOBS_A_PROCESS = 16
-_CURE = "If you gave --max-tier (max_tier=), raise it."
+_CURE = "If you gave --max-tier (max_tier=), raise it. If the box only grazes the grid, choose another."
 
 
 def _least_in(widths: Floats, firsts: Indices, stops: Indices) -> Floats:
