@@ -30,7 +30,7 @@ def chombo(path, shape, step, **attributes):
 
 
 def amrvac(path, density, ghosts=0):
-    """A cube of side 2 in eight blocks, which have so many more cells beyond the domain's faces."""
+    """A cube of side 2 and temperature 5, in eight blocks. They have so many more cells beyond the domain's faces."""
     if yt.version_info >= (4, 2):
         pytest.importorskip("f90nml")
 
@@ -41,10 +41,10 @@ def amrvac(path, density, ghosts=0):
     for place in places:
         below, above = ghosts * (1 - place), ghosts * place
         centres = (np.mgrid[tuple(map(slice, 8 * place - below, 8 * place + 8 + above))] + 0.5) / 8
-        fields = np.zeros_like(centres[0]), density(*centres) + 0 * centres[0]
+        fields = np.full_like(centres[0], 5), density(*centres) + 0 * centres[0]
         records.append(struct.pack("=6i", *below, *above) + b"".join(it.tobytes("F") for it in fields))
     header = struct.pack("=6d9i", 0, 0, 0, 2, 2, 2, 16, 16, 16, 8, 8, 8, 0, 0, 0) + words("Cartesian_3D") + bytes(4)
-    header += words("trc1", "rho", "rho") + struct.pack("=4i", 0, 1, 1, 1)
+    header += words("Te", "rho", "rho") + struct.pack("=4i", 0, 1, 1, 1)
     blocks_at = (tree_at := 48 + len(header)) + 28 * len(places)
     tree = np.ones(16, "i4"), np.int32(places + 1), blocks_at + np.cumsum([0, *map(len, records[:-1])], dtype="i8")
     start = struct.pack("=10id", 5, tree_at, blocks_at, 2, 3, 3, 1, len(places), 0, 1, 3.0)
@@ -91,7 +91,8 @@ def gamer(path, **parameters):
         file["Info/KeyInfo"] = np.array(tuple(facts.values()), columns)
         file["Tree/Corner"], file["Tree/Son"] = 4 * np.array(list(np.ndindex(4, 2, 2))), np.full(16, -1)
         file["Tree/Corner"].attrs["Cvt2Phy"] = 0.25
-        file["GridData/Dens"] = np.ones((16, 4, 4, 4))
+        for name, value in {"Dens": 1, "Engy": 5, "MomX": 0, "MomY": 0, "MomZ": 0}.items():
+            file[f"GridData/{name}"] = np.full((16, 4, 4, 4), float(value))
     return str(path)
 
 

@@ -138,6 +138,23 @@ def test_enzos_gamma_and_mu_are_those_of_its_file(tmp_path, opened):
     assert in_pieces(from_yt(run, ("gas", "number_density"))).max() == pytest.approx(0.5975, rel=1e-3)
 
 
+@pytest.mark.parametrize("given", [None, "pc", "pc,Msun,Myr"])
+def test_the_other_scales_do_not_make_the_codes_temperature_a_kelvin(tmp_path, given):
+    path = amrvac(tmp_path / "a.dat", constant(2.0))
+    volume = from_yt(path, "temperature", code_units=given)
+    assert (volume.units, in_pieces(volume).max()) == ("code_temperature", 5)
+    for field, named in ("temperature", "K"), ("kT", None):
+        with pytest.raises(BadVolume, match=r"temperature, so .*--code-units"):
+            from_yt(path, field, units=named, code_units=given)
+    volume = from_yt(path, "temperature", code_units=",".join(filter(None, [given, "1e4*K"])))
+    assert (volume.units, in_pieces(volume).max()) == ("K", pytest.approx(5e4))
+
+
+def test_a_temperature_that_yt_derives_for_gamer_is_in_kelvins_only_if_it_is_right(tmp_path):
+    volume = from_yt(gamer(tmp_path / "Data_000001", MolecularWeight=2.0), "temperature", code_units="km,g,s")
+    assert in_pieces(volume).max() == pytest.approx({"K": 484.8, "code_temperature": 4}[volume.units], rel=1e-3)
+
+
 def test_one_scale_says_nothing_of_the_others(tmp_path):
     path = athena_file(tmp_path, rho=2)
     for run, option in (path, {"code_units": "m"}), (yt.load(path, units_override={"length_unit": (1, "m")}), {}):
@@ -147,7 +164,7 @@ def test_one_scale_says_nothing_of_the_others(tmp_path):
             from_yt(run, DENSITY, units="g/cm**3", **option)
 
 
-@pytest.mark.parametrize("given", ["parsecs of joy", "K", "pc,km", "0*pc", "-1*pc", "code_length", "pc,,s"])
+@pytest.mark.parametrize("given", ["parsecs of joy", "km/s", "pc,km", "0*pc", "-1*pc", "code_length", "pc,,s"])
 def test_bad_code_units_are_refused(tmp_path, given):
     with pytest.raises(BadVolume, match="pc,Msun,Myr"):
         from_yt(athena_file(tmp_path, rho=2), DENSITY, code_units=given)

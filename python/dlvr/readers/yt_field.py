@@ -17,7 +17,7 @@ from yt.utilities.exceptions import YTFieldNotFound
 
 from ..errors import BadVolume
 from .pasting import Floats, Indices
-from .yt_inputs import inputs_of
+from .yt_inputs import inputs_of, units_for
 from .yt_levels import Mesh
 from .yt_offsets import View, wrap_offsets
 
@@ -99,7 +99,7 @@ class Field:
 
     def _choose_units(self, stored: Any, named: str | None) -> None:
         """yt calls a stored field dimensionless if it does not know it. That one is in any units that are named."""
-        dataset, system = self.mesh.dataset, self.mesh.units
+        dataset, system = self.mesh.dataset, units_for(self.mesh, self._inputs)
         stored_units = str(self._inputs[stored].units) if self.is_stored and self.is_on_mesh else None
         is_known = stored[1] in dict(dataset.field_info.known_other_fields) or stored[0] == "stream"
         self._is_bare = stored_units == "" and not is_known

@@ -6,13 +6,14 @@ import inspect
 import math
 from typing import Any
 
-from unyt import unyt_quantity
+from unyt import unyt_array, unyt_quantity
 from yt.fields.field_detector import FieldDetector
 from yt.utilities.chemical_formulas import compute_mu
 
 from ..errors import BadVolume
 from .yt_frontends import frontend_of
 from .yt_mesh import Domain
+from .yt_units import Units
 
 _MEANINGS = {"gamma": "the adiabatic index, gamma", "mu": "the mean molecular weight, mu"}
 _DEFAULTS = {"gamma": (5 / 3, 1.6667), "mu": (compute_mu(None), 0.6, 1)}  # All that yt's frontends have.
@@ -58,9 +59,16 @@ def inputs_of(domain: Domain, name: Any) -> dict[Any, Any]:
                 f"yt works out {name} with a {fact} of {built_in[fact]:.4g}, and not {value:.4g}. Load the fields that "
                 "it comes from, and combine those."
             )
-    if domain.units.unknown and any(map(_uses_constants, inputs.values())):
-        raise domain.units.refusal(f"{name} cannot be worked out with physical constants")
+    if (units := units_for(domain, inputs)).unknown and any(map(_uses_constants, inputs.values())):
+        raise units.refusal(f"{name} cannot be worked out with physical constants")
     return inputs
+
+
+def units_for(domain: Domain, inputs: dict[Any, Any]) -> Units:
+    stored = (info.units for name, info in inputs.items() if name in domain.dataset.field_list)
+    factors = (it.units for info in inputs.values() for it in _referred_to(info).values() if isinstance(it, unyt_array))
+    is_of_code = any("code_temperature" in str(units) for units in (*stored, *factors))
+    return domain.units.with_code_temperature() if is_of_code else domain.units
 
 
 def _works_out_temperature(inputs: dict[Any, Any]) -> bool:
@@ -69,13 +77,19 @@ def _works_out_temperature(inputs: dict[Any, Any]) -> bool:
     return "_temperature" in functions and ("gas", "mu") not in inputs
 
 
-def _uses_constants(info: Any) -> bool:
+def _referred_to(info: Any) -> dict[str, Any]:
+    """What the function of a field takes from around it, by name."""
     if not inspect.isfunction(function := info._function):
-        return False
+        return {}
     used = inspect.getclosurevars(function)
-    values = {**used.nonlocals, **used.globals}
-    has_own = any(isinstance(it, unyt_quantity) and not it.units.is_dimensionless for it in values.values())
-    return has_own or "pc" in values or "physical_constants" in function.__code__.co_names
+    return {**dict.fromkeys(function.__code__.co_names), **used.nonlocals, **used.globals}
+
+
+def _uses_constants(info: Any) -> bool:
+    values = _referred_to(info)
+    units = (it.units for it in values.values() if isinstance(it, unyt_quantity))
+    has_own = any(not (it.is_dimensionless or "code_" in str(it)) for it in units)
+    return has_own or not values.keys().isdisjoint(("pc", "physical_constants"))
 
 
 def _stated(dataset: Any, fact: str) -> float | None:

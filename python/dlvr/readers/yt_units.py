@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import math
 import re
 from typing import Any
@@ -32,7 +33,9 @@ def is_comoving(units: Any) -> bool:
 
 def _known_scales(dataset: Any) -> set[str]:
     overridden = (name.removesuffix("_unit") for name in dataset.units_override)
-    return {*(frontend_of(dataset).scales(dataset) or ()), *overridden, *getattr(dataset, "facts_given", ())}
+    stated = set(frontend_of(dataset).scales(dataset) or ())
+    stated |= {"temperature"} if stated >= set(SCALES) else set()  # A run in physical units has kelvins.
+    return {*stated, *overridden, *getattr(dataset, "facts_given", ())}
 
 
 def rescale(dataset: Any, code_units: Any) -> set[str]:
@@ -45,16 +48,20 @@ def rescale(dataset: Any, code_units: Any) -> set[str]:
             size = dataset.quan(given) if hasattr(given, "units") else dataset.quan(1, str(given).strip())
         except UnitParseError as error:
             raise BadVolume(f"{given!r} is no unit. Name the code's length, mass and time, {_EXAMPLE}.") from error
-        scale = next((it for it in SCALES if _powers(size.units) == {it: 1} and it not in ratios), None)
+        scale = next(
+            (it for it in (*SCALES, "temperature") if _powers(size.units) == {it: 1} and it not in ratios), None
+        )
         if not (scale and 0 < size.d * size.units.base_value < math.inf) or "code_" in str(size.units):
-            raise BadVolume(f"the code's units are a length, a mass and a time, {_EXAMPLE}, and not {given}")
+            raise BadVolume(
+                f"the code's units are a length, a mass, a time and a temperature, {_EXAMPLE}, and not {given}"
+            )
         if scale == "length" and getattr(dataset, "cosmological_simulation", False) and not is_comoving(size.units):
             raise BadVolume(f"the lengths of a cosmological run are comoving, as kpccm/h is, and {given} is not")
-        own = getattr(dataset, f"{scale}_unit")
+        own = vars(dataset).setdefault(f"{scale}_unit", dataset.quan(1, "K"))  # yt has set all the others.
         ratios[scale] = float(size.in_cgs().d / own.in_cgs().d)
         if scale in _known_scales(dataset) and not math.isclose(ratios[scale], 1, rel_tol=1e-3):
             raise BadVolume(f"it states that its unit of {scale} is {own}, so leave {given} out of --code-units")
-    for name in (*SCALES, *_DERIVED_SCALES):
+    for name in (*SCALES, "temperature", *_DERIVED_SCALES):
         if (own := getattr(dataset, f"{name}_unit", None)) is not None:
             by = math.prod(ratios.get(scale, 1) ** float(power) for scale, power in _powers(own.units).items())
             setattr(dataset, f"{name}_unit", own * by)
@@ -74,6 +81,12 @@ class Units:
         self.time = str(self._in_system(self._unit("s"), self.unknown if is_dated_in_code else []))
         has_time = frontend_of(dataset).has_time(dataset)
         self.now = float(dataset.current_time.to(self.time).d.item()) if has_time else None
+
+    def with_code_temperature(self) -> Units:
+        """For a field that comes from the code's unit of temperature, which its other units do not fix."""
+        units = copy.copy(self)
+        units.unknown = self.unknown + ["temperature"] * ("temperature" not in _known_scales(self._dataset))
+        return units
 
     def of_values(self, own: Any, is_physical: bool = False) -> Any:
         """A field keeps its own units, unless they are the code's or imply another unit of length."""
@@ -100,14 +113,13 @@ class Units:
         return self._dataset.quan(1, name).units
 
     def _rests_on_unknown(self, units: Any) -> bool:
-        is_temperature_of_code = len(self.unknown) == len(SCALES) and "code_temperature" in _symbols(units)
-        return is_temperature_of_code or not _powers(units).keys().isdisjoint(self.unknown)
+        return not _powers(units).keys().isdisjoint(self.unknown)
 
     def _in_system(self, units: Any, unknown: list[str] | None = None) -> Any:
         from yt.units.unit_systems import create_code_unit_system
 
         unknown, quantity = self.unknown if unknown is None else unknown, self._dataset.quan(1, units)
-        if len(unknown) == len(SCALES):
+        if set(unknown) >= set(SCALES):
             return quantity.in_base(create_code_unit_system(self._dataset.unit_registry)).units
         if _powers(units).keys().isdisjoint(unknown):
             return quantity.in_base(self._system).units
