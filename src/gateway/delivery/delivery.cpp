@@ -56,6 +56,7 @@ void Delivery::move(FrameId id, StreamId stream, FrameId copy_id) {
   Frame& copy = frames_.emplace(copy_id, frame).first->second;
   copy.ticket.frame = streams_.at(copy.stream).newest = copy_id;
   copy.part_bytes = 0;
+  copy.draws = false;
   outlet_.reserve(copy.ticket, slot_for(copy, copy.bytes));
   frame.stream = stream;
   frame.has_seq = frame.shows = false;
@@ -102,7 +103,7 @@ Duration Delivery::reserve(Frame& frame, size_t bytes) {
 Duration Delivery::encoder_wait(const Frame& frame) const {
   double work = 0;
   for (const auto& [id, other] : frames_) {
-    const bool is_owed = other.most_pushed && !other.kept && !other.lacks_time && !is_outdated(other);
+    const bool is_owed = other.draws && !other.kept && !other.lacks_time && !is_outdated(other);
     if (other.ticket < frame.ticket && (is_owed || encoder_.has(id))) work += encoder_work(other, other.grid);
   }
   return encoder_.time_for(work);
@@ -115,6 +116,7 @@ Duration Delivery::admit(FrameId id, const Ranking& ranking, size_t lost_blocks,
   frame.shot.note_ranking(ranking, lost_blocks);
   const size_t bytes = sizes_.sketch_bytes(frame.shot, grid);
   frame.sample = {bytes, frame.grid = grid};
+  frame.draws = drawing > 0s;
   const Duration taken = reserve(frame, bytes);
   frame.bytes = bytes;
   frame.most_pushed = from_seconds(kShareForLaterFrames * to_seconds(drawing_deadline(id) - now));

@@ -63,6 +63,7 @@ class Delivery {
 
   // Reserves its place on the way out. Gives how much longer its limit would have to be for its sketch, which needs
   // `drawing` to be drawn, to arrive in time and hurt no admitted frame. If that is above zero, refuse the frame.
+  // One that needs no drawing is taken to share another's PNG.
   Duration admit(FrameId frame, const Ranking& ranking, size_t lost_blocks, RayGrid grid, Duration drawing, Time now);
   // A sketch's size is a guess. If only that keeps it out, and it can be made while a refusal is still allowed, this
   // gives by when. It then keeps no time for its PNG, which must find room as it comes.
@@ -136,6 +137,7 @@ class Delivery {
     double part_bytes = 0;
     std::optional<Duration> most_pushed;  // Once admitted: how much of its time later frames' slots may take.
     std::optional<Png> kept;
+    bool draws = false;  // Its own sketch. Otherwise it shares another frame's PNG.
     bool lacks_time = false, shows = false, is_finished = false;
 
     Duration time_allowed() const { return ticket.due - arrived; }

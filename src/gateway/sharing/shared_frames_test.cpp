@@ -148,6 +148,13 @@ TEST_F(Sharers, EqualRequestsThatComeWhileTheFirstIsPlannedAreDrawnOnce) {
   for (const Client* client : clients) expect_full_detail(*client);
 }
 
+TEST_F(Sharers, AnAudienceBooksTheEncoderOnce) {
+  add_test_holders(scheduler.fleet(), 1e10);
+  scheduler.fleet().link.set_peak(1e11);
+  wanted.view.width = wanted.view.height = 3072;
+  for (int n = 0; n < 45; ++n) EXPECT_THAT(ask().got, IsEmpty());
+}
+
 TEST_F(Sharers, ARecentPictureComesAtOnceWhateverTheLimit) {
   wanted.view.transfer.points.clear();
   for (int n = 0; n < 1024; ++n) wanted.view.transfer.points.push_back({n / 7.0, {1 / 3.0, 1 / 7.0, 1 / 9.0}, n / 3.0});
