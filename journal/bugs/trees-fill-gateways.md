@@ -12,4 +12,6 @@
 
 **Cost.** Beyond 6 million leaves in use, a tree is unpacked again when it is next needed.
 
+**Wrong guess.** That the cache alone would do. With 400 of the largest trees and a leaf in each, the director's passes unpacked them all again and again, which took 490 MB and 40% of a core while idle. A pass now unpacks only the trees whose blocks need something, and it takes 210 MB and 2%.
+
 **Not built.** A `BlockTree` that unpacks itself would have changed no caller, but put a test into every look-up of a leaf, in the holders too.

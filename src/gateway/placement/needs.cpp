@@ -57,14 +57,17 @@ class NeedFinder {
 
  private:
   void survey(const BlockTable& block_table) {
-    const Cubes cubes(block_table.tree(), block_table.cluster_edge());
-    const uint64_t bytes = block_bytes(block_table.tree());
+    std::optional<Cubes> cubes;  // A timestep that needs nothing leaves its tree packed.
+    const auto cube_of = [&](BlockId block) {
+      return (cubes ? *cubes : cubes.emplace(block_table.tree(), block_table.cluster_edge())).of(block);
+    };
+    const uint64_t bytes = block_bytes(block_table.packed_tree().finest_geometry());
     const std::vector<Copy> spare_copies = view_.findings.spare.of(block_table.key());
     const bool is_hidden = view_.hidden.contains(block_table.key().dataset);
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
       const int steady = kCopies - count(part_time_, replicas);
-      const bool lacks_steady = steady == 0 || (steady < view_.steady_homes && has_turn(block_table, cubes.of(block)));
+      const bool lacks_steady = steady == 0 || (steady < view_.steady_homes && has_turn(block_table, cube_of(block)));
       const int absent = count(absent_, replicas);
       if (absent == 0 && count(troubled_, replicas) == 0 && !lacks_steady) continue;
       const std::vector<HolderId> spares =
@@ -76,7 +79,7 @@ class NeedFinder {
         found_.counts.blocks_short_for_now += only_waits(block_table, block, kCopies - absent);
         continue;
       }
-      CopyNeed need{&block_table, cubes.of(block), replicas};
+      CopyNeed need{&block_table, cube_of(block), replicas};
       Places places = examine(block, bytes, spares, need);
       const size_t copies = need.sources.size();
       if (is_hidden && copies == 0 && spares.empty()) continue;

@@ -122,7 +122,7 @@ class Balancer {
 double mean_block_bytes(std::span<const BlockTable> block_tables) {
   double bytes = 0, blocks = 0;
   for (const BlockTable& block_table : block_tables) {
-    bytes += static_cast<double>(block_table.saved_count() * block_bytes(block_table.tree()));
+    bytes += static_cast<double>(block_table.saved_count() * block_bytes(block_table.packed_tree().finest_geometry()));
     blocks += block_table.saved_count();
   }
   return bytes / blocks;

@@ -30,11 +30,13 @@ class Reinstater {
   bool is_staying(HolderId id) const { return fills_[id].share > 0; }
 
   void survey(const BlockTable& block_table) {
+    const std::vector<Copy> spare_copies = view_.findings.spare.of(block_table.key());
+    if (spare_copies.empty()) return;
     const Cubes cubes(block_table.tree(), block_table.cluster_edge());
     const uint64_t bytes_each = block_bytes(block_table.tree());
     const BlockTable* lead = families_.lead_of(block_table.key());
     std::map<Bundle, std::map<HolderId, size_t>> spares;  // How many of its blocks each holder has.
-    for (const Copy& copy : view_.findings.spare.of(block_table.key())) {
+    for (const Copy& copy : spare_copies) {
       const Replicas& replicas = block_table.replicas()[copy.block];
       if (!is_saved(replicas) || is_home(replicas, copy.holder) || !is_staying(copy.holder)) continue;
       if (!std::ranges::all_of(replicas, [&](HolderId home) { return is_staying(home); })) continue;

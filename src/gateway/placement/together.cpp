@@ -107,7 +107,7 @@ FamilyTables::FamilyTables(const RepairView& view) : families_(view.families) {
   const auto find = [&](const TimestepKey& key) { return by_key.contains(key) ? by_key.at(key) : nullptr; };
   for (const auto& [key, table] : by_key) {
     if (tables_.contains(key)) continue;
-    const auto tables = std::make_shared<const Tables>(families_.tables_with(key, table->tree().digest(), find));
+    const auto tables = std::make_shared<const Tables>(families_.tables_with(key, table->packed_tree().digest(), find));
     for (const BlockTable* member : *tables) tables_[member->key()] = tables;
   }
 }
