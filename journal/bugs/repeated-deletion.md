@@ -9,3 +9,5 @@
 **Fix.** An `unsettled` answer leaves a mark on the name. While it stands, a deletion by name only settles the earlier one, and the new dataset is deleted only with `--id`. A revocation's advice has `--as-of`, and that of `dlvr hidden delete` has the id, since the name is no longer listed. See [the design](../naming-changes.md).
 
 **Tests.** `test_the_repeat_of_an_unsettled_change_spares_what_has_the_name_now`.
+
+**A second tester** found that the first fix took an empty `--id` for none, and so deleted by name. And while the holders were still off, a repeat did not say that it had spared the new dataset. Both are mended, with `test_an_empty_id_or_revision_deletes_nothing`.

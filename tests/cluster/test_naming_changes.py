@@ -47,6 +47,13 @@ def test_a_deletion_by_name_alone_is_refused_and_gives_the_id(cluster):
     assert [plain_deletion(cluster, "/v1/datasets/bare" + query).status for query in (pin, "")] == [200, 404]
 
 
+def test_an_empty_id_or_revision_deletes_nothing(cluster):
+    noise, token = Noise(cluster, side=1, name="spared").put_all(), cluster.run("token create", "bob").stdout.strip()
+    assert cluster.run("dataset delete", "spared", "--id", "", check=False).returncode == 2
+    assert cluster.run("token revoke", "bob", "--as-of", "", check=False).returncode == 2
+    assert cluster.call("GET", noise.path(0), token=token).body == noise.cut(0)
+
+
 def test_a_revocation_by_name_alone_is_refused_once_the_name_has_had_another_token(cluster):
     cluster.run("token create", "eve")
     assert plain_deletion(cluster, "/v1/tokens/eve").status == 200
@@ -67,6 +74,7 @@ def test_the_repeat_of_an_unsettled_change_spares_what_has_the_name_now(start_cl
         r"`dlvr token revoke (ada --as-of \d+)`", cluster.run("token revoke", "ada", check=False).stderr
     )
     new, token = Noise(cluster, side=1, seed=2).put_all(), cluster.run("token create", "ada").stdout.strip()
+    assert "it is kept" in cluster.run("dataset delete", "noise", check=False).stderr
     cluster.gateways[0].kill()
     only_these_run(cluster, cluster.holders)
 

@@ -69,7 +69,6 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
                 fmt::format(R"(a deletion must say which "{}" it means: add ?dataset_id={} for the present one)", name,
                             id_text(bearer->id)));
   }
-  const std::optional<DatasetId> meant = permit.terms().dataset;
   const bool is_meant = bearer && is_meant_by(permit.terms(), *bearer, directory);
   const DatasetPtr doomed = is_meant ? bearer : nullptr;
   std::optional<Fault> unsettled;
@@ -79,13 +78,14 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
     if (fault.reason != "unsettled") throw;
     unsettled = fault;
   }
-  if (!unsettled && bearer && !is_meant && meant) throw name_has_another_bearer();
-  if (!unsettled && bearer && !is_meant) {
-    throw Fault(
-        FaultKind::conflict, name_has_another_bearer().reason,
-        fmt::format("the earlier \"{0}\" is deleted for good. Another dataset has that name now, and it is kept. "
-                    "To delete that too, give its id: `dlvr dataset delete {0} --id {1}`",
-                    name, id_text(bearer->id)));
+  if (bearer && !is_meant) {
+    const std::string earlier = unsettled ? fmt::format("An earlier deletion is not settled: {}", unsettled->what())
+                                          : "All earlier deletions are settled.";
+    throw Fault(unsettled ? unsettled->kind : FaultKind::conflict,
+                unsettled ? unsettled->reason : name_has_another_bearer().reason,
+                fmt::format("another dataset has that name now, and it is kept. To delete that one, run `dlvr dataset "
+                            "delete {} --id {}`. {}",
+                            name, id_text(bearer->id), earlier));
   }
   try {
     co_await mark_unconfirmed(context.catalog, name, doomed, unsettled.has_value());

@@ -27,11 +27,11 @@ void list_datasets(const DatasetOptions& options) {
   }
 }
 
-void delete_dataset(const DatasetOptions& options) {
+void delete_dataset(const DatasetOptions& options, bool has_id) {
   validate_name(options.name);
   Client client(options.access.access());
   const std::string path = "/v1/datasets/" + options.name;
-  if (options.id.empty()) return void(call_for_change(client, "DELETE", path));
+  if (!has_id) return void(call_for_change(client, "DELETE", path));
   const Json stated = {{"--id", options.id}};
   client.call_json("DELETE", path + "?dataset_id=" + id_text(dataset_id_from_json(JsonField(stated)["--id"])));
 }
@@ -60,8 +60,8 @@ const Command kDataset(Topic::data, [](CLI::App& program) {
   CLI::App& remove = *command.add_subcommand("delete", "Delete a dataset and all its blocks, for good");
   options->access.add_to(remove);
   remove.add_option("name", options->name, "The dataset")->required();
-  remove.add_option("--id", options->id, "Delete it only if it has this id");
-  remove.callback([options] { delete_dataset(*options); });
+  const CLI::Option* id = remove.add_option("--id", options->id, "Delete it only if it has this id");
+  remove.callback([options, id] { delete_dataset(*options, id->count() > 0); });
   CLI::App& copy = *command.add_subcommand("copy", "Have the holders copy every saved block into a new dataset");
   options->access.add_to(copy);
   copy.add_option("source", options->source, "The dataset to copy")->required();
