@@ -8,4 +8,7 @@
 
 **Fix.** [A table](../facts-of-a-mesh.md) says which scales each frontend's files state. The others stay code units, each by itself, until `--code-units` gives them.
 
-**Test.** `test_code_units_stay_until_the_user_gives_their_size`.
+A second tester, a model, showed in a real output that Enzo writes units of 1 if the run has set none, so those count as unstated too.
+RAMSES does the same, but yt's `code_length` is its box and not its unit, so code units would change its numbers. It stays in the cgs that it states, and takes `--code-units`.
+
+**Test.** `test_code_units_stay_until_the_user_gives_their_size` and `test_units_of_1_that_a_code_writes_by_default_give_way_to_the_users`.

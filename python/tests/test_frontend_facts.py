@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import gc
+import re
 import tracemalloc
 import warnings
 from pathlib import Path
@@ -130,6 +131,17 @@ def test_a_code_that_may_save_its_scales(tmp_path, write, name, scales):
     scaled = from_yt(write(tmp_path / name, **scales), DENSITY)
     assert (units(scaled), [integral(scaled), scaled.time]) == (("cm", "s", "g/cm**3"), pytest.approx([80, 6]))
     assert dataset_of(scaled)["periodic"] == "x"
+
+
+def test_units_of_1_that_a_code_writes_by_default_give_way_to_the_users(tmp_path):
+    path = enzo(tmp_path / "data0001", LengthUnits=1, DensityUnits=1, TimeUnits=1)
+    assert units(from_yt(path, DENSITY)) == CODE_UNITS
+    assert integral(from_yt(path, DENSITY, code_units="km,kg,s")) == pytest.approx(16e3)
+    info = Path(ramses(tmp_path).parameter_filename)
+    info.write_text(re.sub(r"(boxlen *=).*", r"\g<1>4.0", re.sub(r"(unit_. *=).*", r"\g<1>1.0", info.read_text())))
+    bare, scaled = from_yt(info, DENSITY), from_yt(info, DENSITY, code_units="km,kg,ms")
+    assert [*bare.spacing, *scaled.spacing] == pytest.approx([0.25] * 3 + [0.25e5] * 3)
+    assert [integral(scaled), scaled.time] == pytest.approx([1e3 * integral(bare), 1e-3])
 
 
 def test_enzos_gamma_and_mu_are_those_of_its_file(tmp_path, opened):

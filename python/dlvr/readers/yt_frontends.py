@@ -69,6 +69,7 @@ class Frontend:
     mu: Callable[[Any], float | None] = _nothing
     has_geometry: Callable[[Any], bool] = _always
     has_time: Callable[[Any], bool] = _always
+    is_cgs_by_default: Callable[[Any], bool | None] = _nothing  # It states 1 cm, g and s, which the user may overrule.
     corrections: Callable[[Any], Mapping[str, Any] | None] = _nothing  # The attributes that yt has wrong.
     built_in: Mapping[str, float] = field(default_factory=dict)  # What yt's temperature takes, whatever the run has.
     lengths: str = ""  # The units that suit its fields, unless they are those of the dataset's system.
@@ -93,6 +94,12 @@ def _chombo_axes(dataset: Any) -> str | None:
         return axes_named(level.get(f"is_periodic_{axis}") for axis in range(3))
     inputs = corrections.pluto_inputs(dataset)
     return axes_named(inputs.get(f"X{n}-beg") == ["periodic"] for n in (1, 2, 3)) if "X1-beg" in inputs else None
+
+
+def _has_enzo_units(dataset: Any) -> bool:
+    """Enzo writes 1 for each if the run has set none."""
+    units = (dataset.parameters.get(f"{name}Units", 1) for name in ("Length", "Density", "Time"))
+    return bool(dataset.cosmological_simulation or "SimulationControl" in dataset.parameters or set(units) != {1})
 
 
 def _enzo_e_axes(dataset: Any) -> str | None:
@@ -202,9 +209,7 @@ _TABLE = {
     ),
     "Chombo ChomboPIC Orion2 Pluto": _CHOMBO,
     "Enzo EnzoDatasetInMemory": Frontend(
-        _scales_if(
-            lambda it: it.cosmological_simulation or it.parameters.keys() & {"LengthUnits", "SimulationControl"}
-        ),
+        _scales_if(_has_enzo_units),
         _axes_by_yt,
         _gamma_by_yt,
         _parameter("Mu"),
@@ -222,7 +227,13 @@ _TABLE = {
     "Parthenon": Frontend(
         _scales_named("Hydro/code_{}_cgs"), _axes_by_yt, _parameter("Hydro/AdiabaticIndex"), _parthenon_mu
     ),
-    "RAMSES": Frontend(_all_scales, _ramses_axes, _gamma_by_yt, built_in={"mu": 1}),
+    "RAMSES": Frontend(
+        _all_scales,
+        _ramses_axes,
+        _gamma_by_yt,
+        is_cgs_by_default=lambda it: all(it.parameters[f"unit_{name}"] == 1 for name in "ldt"),
+        built_in={"mu": 1},
+    ),
     "ART ARTIO DarkMatterART": replace(_STATED, gamma=_gamma_by_yt),
     "ArepoHDF5 Gadget GadgetHDF5 Gizmo": _GADGET,
     "Tipsy": Frontend(_tipsy_scales, _axes_if(lambda it: "bPeriodic" in it.parameters)),

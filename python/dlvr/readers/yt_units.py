@@ -58,8 +58,9 @@ def rescale(dataset: Any, code_units: Any) -> set[str]:
         if scale == "length" and getattr(dataset, "cosmological_simulation", False) and not is_comoving(size.units):
             raise BadVolume(f"the lengths of a cosmological run are comoving, as kpccm/h is, and {given} is not")
         own = vars(dataset).setdefault(f"{scale}_unit", dataset.quan(1, "K"))  # yt has set all the others.
-        ratios[scale] = float(size.in_cgs().d / own.in_cgs().d)
-        if scale in _known_scales(dataset) and not math.isclose(ratios[scale], 1, rel_tol=1e-3):
+        is_default = frontend_of(dataset).is_cgs_by_default(dataset)  # yt's own length may then be the box's.
+        ratios[scale] = float(size.in_cgs().d / (1 if is_default else own.in_cgs().d))
+        if scale in _known_scales(dataset) and not is_default and not math.isclose(ratios[scale], 1, rel_tol=1e-3):
             raise BadVolume(f"it states that its unit of {scale} is {own}, so leave {given} out of --code-units")
     for name in (*SCALES, "temperature", *_DERIVED_SCALES):
         if (own := getattr(dataset, f"{name}_unit", None)) is not None:
