@@ -295,3 +295,9 @@ def test_a_snapshot_that_lacks_a_file_is_refused(tmp_path):
 def test_so_is_one_with_particles_beyond_its_box(tmp_path):
     with pytest.raises(BadVolume, match=r"too low.*bounding_box"):
         counted(snapshot(tmp_path / "run.hdf5", ball()[0] - 0.3))
+
+
+def test_a_mesh_needs_no_header_of_particles():
+    run = yt.load_uniform_grid({"density": (np.ones((4, 4, 4)), "g/cm**3")}, (4, 4, 4))
+    volume, run.parameters = from_yt(run, DENSITY), 0  # As yt leaves those of openPMD.
+    assert mass_of(volume) == 1

@@ -75,9 +75,11 @@ def further_files(dataset: Any) -> list[Path]:
 
 def _absent_parts(dataset: Any) -> str:
     """A snapshot of particles says how many files it has, but yt reads those that it finds."""
-    parts, header = getattr(dataset.index, "data_files", ()), dataset.parameters
+    if not (parts := getattr(dataset.index, "data_files", ())):
+        return ""
+    header = dataset.parameters
     stated, found = header.get("NumFilesPerSnapshot", header.get("NumFiles", 0)), len({it.filename for it in parts})
-    if not 0 < found < np.max(stated):
+    if found >= np.max(stated):
         return ""
     total = np.sum(header.get("NumPart_Total", header.get("Nall", np.inf)), dtype=float)
     total += 2**32 * np.sum(header.get("NumPart_Total_HighWord", 0), dtype=float)
