@@ -13,3 +13,5 @@
 **What the fix broke.** The 5 of `.hdf5` passed for an output's number, so in a folder `run5` each output owned all the others. A tester found it: `test_an_output_is_not_its_neighbours`.
 
 A tester also paused a run before the field appeared in its newest output, which ended the command. Once an output has loaded, any refusal of the newest now waits: `test_following_waits_for_a_field_that_the_newest_output_lacks`.
+
+Real outputs of Enzo were then all refused, since their file of boundaries has arrays that are never written. yt does not read that file, so it no longer counts.

@@ -63,6 +63,7 @@ def test_an_output_is_not_its_neighbours(touch):
     names = touch("DD0010/DD0010", "DD0010/DD0010.cpu0000", "DD0010/notes", "r_10000/r_10000_1", "r_10000/r_10000_2")
     assert list(map(os.fspath, files_of(names[0]))) == names[:2]
     assert list(map(os.fspath, files_of(names[3]))) == names[3:4]
+    assert touch("DD0010/DD0010.boundary.hdf") and len(files_of(names[0])) == 2
     for folder in "hdf5", "run5":
         names = touch(*(f"{folder}/plot{number}.hdf5" for number in (4, 5, 15)))
         assert [list(map(os.fspath, files_of(name))) for name in names] == [[name] for name in names]

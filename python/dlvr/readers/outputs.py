@@ -118,7 +118,9 @@ def files_of(output: Any) -> list[Path]:
     ours, folders = _numbers_in(path)[-1:], _numbers_in(path.absolute().parent)[-1:]
     if not ours or ours != folders:
         return [path]
-    return sorted(file for file in path.parent.iterdir() if ours[0] in _numbers_in(file))
+    # yt never reads Enzo's boundaries, whose values are written only for an inflow.
+    files = (file for file in path.parent.iterdir() if not file.name.endswith(".boundary.hdf"))
+    return sorted(file for file in files if ours[0] in _numbers_in(file))
 
 
 def stamp_of_files(files: Iterable[Path]) -> Stamp:
