@@ -260,6 +260,24 @@ def test_a_grid_that_may_be_a_cylinder_needs_its_geometry(tmp_path):
     assert Loaded(vtk("b.0001.vtk", 1), geometry="polar").integral() == pytest.approx(16, rel=0.01)
 
 
+@pytest.mark.parametrize(("order", "position"), [("xyz", 0.5), ("xyz", 0.0), ("zyx", 0.5)])
+def test_openpmd_loads_through_yt_only_where_that_places_it(tmp_path, opened, order, position):
+    with h5py.File(path := tmp_path / "data1.h5", "w") as file:
+        paths = {"openPMD": "1.1.0", "basePath": "/data/%T/", "meshesPath": "fields/", "particlesPath": "particles/"}
+        paths |= {"iterationEncoding": "fileBased", "iterationFormat": "data%T.h5"}
+        file.attrs.update({key: np.bytes_(text) for key, text in paths.items()})
+        file.create_group("data/1/particles").parent.attrs.update(time=3.0, timeUnitSI=1.0)
+        record = file.create_dataset("data/1/fields/rho", data=CUBE).attrs
+        record.update(axisLabels=np.bytes_(list(order)), position=[position] * 3, geometry=np.bytes_("cartesian"))
+        record.update(gridSpacing=[1.0] * 3, gridGlobalOffset=[0.0] * 3, gridUnitSI=1.0, unitSI=1.0)
+        record["unitDimension"] = [-3.0, 1, 0, 0, 0, 0, 0]
+    if (order, position) == ("xyz", 0.5):
+        np.testing.assert_allclose(in_pieces(from_yt(opened(path), ("openPMD", "rho"), gamma=1.4)), CUBE, rtol=1e-6)
+    else:
+        with pytest.raises(BadVolume, match="open_volume"):
+            from_yt(opened(path), ("openPMD", "rho"))
+
+
 def test_cm1_is_sent_to_the_reader_that_places_its_cells(tmp_path):
     centres = {axis: (axis, np.arange(8) + 0.5, {"units": "km"}) for axis in ("xh", "yh", "zh")}
     run = xarray.Dataset({"dbz": (("time", "zh", "yh", "xh"), CUBE[None], {"units": "K"})}, centres | {"time": [3.0]})

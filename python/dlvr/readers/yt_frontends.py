@@ -71,6 +71,7 @@ class Frontend:
     has_time: Callable[[Any], bool] = _always
     is_cgs_by_default: Callable[[Any], bool | None] = _nothing  # It states 1 cm, g and s, which the user may overrule.
     corrections: Callable[[Any], Mapping[str, Any] | None] = _nothing  # The attributes that yt has wrong.
+    misplaces: Callable[[Any, Any], bool] = lambda dataset, stored: False  # A field, which dlvr's own reader places.
     built_in: Mapping[str, float] = field(default_factory=dict)  # What yt's temperature takes, whatever the run has.
     lengths: str = ""  # The units that suit its fields, unless they are those of the dataset's system.
 
@@ -133,6 +134,20 @@ def _gdf_scales(dataset: Any) -> Collection[str]:
 
     with h5py.File(dataset.parameter_filename) as file:
         return [scale for scale in SCALES if f"dataset_units/{scale}_unit" in file]
+
+
+def _openpmd_misplaces(dataset: Any, stored: tuple[str, str]) -> bool:
+    """yt takes each record to lie at the cells' centres of a box, in the order x, y, z."""
+    if stored[0] != "openPMD":
+        return False
+    meshes, path = (
+        dataset._handle[dataset.base_path + dataset.meshes_path],
+        stored[1].replace("_", "/").replace("-", "_"),
+    )
+    facts = {**meshes[path.partition("/")[0]].attrs, **meshes[path].attrs}
+    order, geometry = ("".join(np.array(facts.get(key, ""), str, ndmin=1)) for key in ("axisLabels", "geometry"))
+    is_box = "xyz".startswith(order) and geometry in ("", "cartesian")
+    return not (is_box and np.all(np.equal(facts.get("position", 0.5), 0.5)))
 
 
 def _flash_gamma(dataset: Any) -> float | None:
@@ -242,7 +257,9 @@ _TABLE = {
         scales=lambda it: SCALES[bool(it.no_cgs_equiv_length) :],
         has_time=lambda it: "time" in it.primary_header or bool(it.current_time),
     ),
-    "OpenPMD": Frontend(_all_scales),
+    "OpenPMD": Frontend(
+        _all_scales, corrections=lambda it: {"parameters": {}}, misplaces=_openpmd_misplaces
+    ),  # yt has 0.
     "GDF": replace(_STATED, scales=_gdf_scales),
     "CFRadial CM1": Frontend(corrections=corrections.of_netcdf),
     "Chimera Eagle EagleNetwork OWLS SDF Swift": _STATED,

@@ -48,6 +48,12 @@ def inputs_of(domain: Domain, name: Any) -> dict[Any, Any]:
     detector[name]
     inputs = {used: dataset.field_info[used] for used in (name, *detector) if used in dataset.field_info}
 
+    for stored in inputs.keys() & set(dataset.field_list):
+        if frontend_of(dataset).misplaces(dataset, stored):
+            raise BadVolume(
+                f"yt ignores where in its cells {stored[1]} lies, and the order of its axes. Load it as a plain array: "
+                "leave out --refined, or call dlvr.open_volume."
+            )
     built_in = frontend_of(dataset).built_in if _works_out_temperature(inputs) else {}
     for fact in (fact for fact in _MEANINGS if fact in read or fact in built_in):
         if (value := _stated(dataset, fact)) is None:
