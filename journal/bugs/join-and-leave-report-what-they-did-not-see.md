@@ -10,4 +10,6 @@
 
 **Found in the fix,** by another tester, a model: root's `leave` found no unit and no line of its own, and reported success. So `node.autostart` now says which user's systemd or cron starts the holder, and on which machine. A revoked holder is only hung up on, as by a gateway that is starting, so `join` can say no more than that no answer has come.
 
+**Found by repeating the tests** on busy cores: a killed holder gave up its pid file before its data folder, so a `join` straight after `leave` once failed on the folder's lock. Both now wait until the process has ended.
+
 **Test.** `test_lenders_belongings.py`.

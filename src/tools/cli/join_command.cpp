@@ -13,6 +13,7 @@
 #include "holder/store/own_files.h"
 #include "tools/cli/command.h"
 #include "tools/launch/autostart.h"
+#include "tools/launch/exiting.h"
 
 namespace dlvr {
 namespace {
@@ -141,7 +142,7 @@ class LentHolder {
     const Time give_up = Clock::now() + kStopPatience;
     for (; const std::optional<pid_t> pid = running_pid(pid_file()); std::this_thread::sleep_for(kPause)) {
       if (Clock::now() > give_up) throw Fault(FaultKind::unavailable, "still_running", config_.name + " does not stop");
-      kill(*pid, SIGKILL);  // A holder has nothing to finish.
+      if (kill(*pid, SIGKILL) == 0) wait_for_exit(*pid);  // A holder has nothing to finish.
     }
   }
 

@@ -1,29 +1,12 @@
-#include <poll.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <csignal>
 
 #include "common/base/fault.h"
 #include "common/node/process.h"
+#include "tools/launch/exiting.h"
 #include "tools/launch/folder.h"
 #include "tools/launch/local_cluster.h"
 
 namespace dlvr {
-namespace {
-
-constexpr int kExitTimeoutMs = 60'000;
-
-void wait_for_exit(pid_t pid) {
-  pollfd process{static_cast<int>(syscall(SYS_pidfd_open, pid, 0)), POLLIN};
-  if (process.fd < 0) return;
-  const bool exited = poll(&process, 1, kExitTimeoutMs) == 1;
-  close(process.fd);
-  if (!exited)
-    throw Fault(FaultKind::unavailable, "still_running", "process " + std::to_string(pid) + " does not stop");
-}
-
-}  // namespace
 
 // Nodes have nothing to finish, and SIGKILL reaches a paused one too.
 void bring_down(const std::filesystem::path& dir) {
