@@ -67,6 +67,7 @@ def test_an_unfinished_load_goes_on_under_the_new_name(start_cluster, tmp_path, 
         lose_catalog(cluster)
         if gone:
             write_off(cluster, gone)
+            cluster.run("keys revoke", gone[0].id)
         cluster.run("recover", check=False)
         assert noise.put(1) == 409
     cluster.run("dataset copy", "noise", "onward")
@@ -209,7 +210,13 @@ def test_a_copy_fails_while_holders_that_were_written_off_may_have_more(start_cl
     assert done.returncode == 1 and "h0, h1, h2" in done.stderr
     assert saved(cluster, "twin") == [0]
 
-    only_these_run(cluster, cluster.holders)
+    cluster.run("keys revoke", "h0")
+    away[1].wipe()
+    only_these_run(cluster, [away[1], *rest])
+    cluster.run("recover", check=False)
+    assert "h2" in cluster.run("dataset copy", "noise", "twin", check=False).stderr
+
+    only_these_run(cluster, cluster.holders[1:])
     wait_for(lambda: cluster.run("dataset copy", "noise", "twin", check=False).returncode == 0, "the whole copy")
     assert saved(cluster, "twin") == [0, 7]
 

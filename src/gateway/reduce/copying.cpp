@@ -107,14 +107,12 @@ Async<size_t> copy_timestep(Context& context, Layouts& layouts, DatasetPtr sourc
 void require_wholly_known(const Directory& directory, DatasetId source) {
   const DatasetPtr dataset = directory.find(source);
   if (!dataset || !is_sealed(directory, *dataset)) return;
-  std::set<std::string> groups;
+  // Even one may have a block's last copy, if the other two have since been revoked or emptied.
   std::vector<std::string> may_return;
   for (const auto& [name, holder] : directory.holders) {
-    if (!may_have_forgotten_blocks_of(directory, holder.id())) continue;
-    groups.insert(holder.group().empty() ? "that of " + name : holder.group());
-    if (!holder.revoked()) may_return.push_back(name);
+    if (!holder.revoked() && may_have_forgotten_blocks_of(directory, holder.id())) may_return.push_back(name);
   }
-  if (groups.size() < kCopies || may_return.empty()) return;
+  if (may_return.empty()) return;
   throw Fault(FaultKind::conflict, "not_recovered",
               fmt::format("all that is on record of \"{0}\" is copied, but holders that have not been heard since the "
                           "catalog was lost may have more of it. So keep \"{0}\", and repeat this once they are back, "
