@@ -14,4 +14,4 @@
 
 A tester also paused a run before the field appeared in its newest output, which ended the command. Once an output has loaded, any refusal of the newest now waits: `test_following_waits_for_a_field_that_the_newest_output_lacks`.
 
-Real outputs of Enzo were then all refused, since their file of boundaries has arrays that are never written. yt does not read that file, so it no longer counts.
+Real outputs of Enzo were then all refused, since their file of boundaries has arrays that are never written. yt does not read that file, so it no longer counts. Nor do links that lead nowhere, or arrays of one value that only bear attributes.

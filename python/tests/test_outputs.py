@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 from types import SimpleNamespace
 
+import h5py
 import pytest
 from mesh_files import ramses
 
@@ -67,6 +68,13 @@ def test_an_output_is_not_its_neighbours(touch):
     for folder in "hdf5", "run5":
         names = touch(*(f"{folder}/plot{number}.hdf5" for number in (4, 5, 15)))
         assert [list(map(os.fspath, files_of(name))) for name in names] == [[name] for name in names]
+
+
+def test_loose_links_and_bearers_of_attributes_leave_an_output_finished(tmp_path):
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        file.update(rho=[1.0, 2.0], gas=h5py.SoftLink("/none"), halos=h5py.ExternalLink("absent.h5", "/"))
+        file.create_dataset("facts", (1,), "f4").attrs["gamma"] = 1.4
+    assert not gap_in([path])
 
 
 def test_ramses_cut_short_anywhere_is_unfinished(tmp_path):

@@ -34,7 +34,10 @@ def _arrays_in(path: Path, is_wanted: Callable[[Any], bool]) -> Iterator[Any]:
         names: list[bytes] = []
         file.id.links.visit(names.append)
         for name in names:
-            handle = h5py.h5o.open(file.id, name)
+            try:
+                handle = h5py.h5o.open(file.id, name)
+            except KeyError:  # A link that leads nowhere. If yt needs it, yt says so.
+                continue
             if isinstance(handle, h5py.h5d.DatasetID) and is_wanted(handle) and (array := h5py.Dataset(handle)).size:
                 yield array
 
@@ -47,7 +50,8 @@ def _gap_in(path: Path) -> str:
     if not _is_hdf5(path):
         return hole
     for array in _arrays_in(path, lambda handle: bool(hole) or handle.get_offset() is None):
-        if array.ndim and not is_bare_dimension(array) and (gap := hdf5_gap(array, [slice(0, n) for n in array.shape])):
+        has_values = array.ndim and not is_bare_dimension(array) and not (array.size == 1 and array.attrs)
+        if has_values and (gap := hdf5_gap(array, [slice(0, n) for n in array.shape])):
             return f"That is {array.name}. {gap}"
     return ""
 
