@@ -24,6 +24,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [borrowing](borrowing.md) | How does the whole fleet get behind a close view? |
 | | [delivery](delivery.md) | How much time does a PNG need on its way out? |
 | | [closed-surfaces](closed-surfaces.md) | How does a surface stay closed between tiers? |
+| | [gateway-under-pressure](gateway-under-pressure.md) | How does a gateway keep its deadlines when it is pressed? |
 | | [blending](blending.md) | Does blending on other nodes pay? |
 | | [pricing](pricing.md) | Which frames get the fleet's time? Plan once, or in waves? |
 | | [floors](floors.md) | Does every frame need a coarse pass first? |
@@ -84,6 +85,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [scripted-cases](scripted-cases.md) | Has any scripted fault come back? |
 | | [breaking-the-seal](breaking-the-seal.md) | What did an hour of restores and power cuts find? |
 | | [hidden-deletions](hidden-deletions.md) | What may a recovered deletion do? |
+| | [naming-changes](naming-changes.md) | How does a change name the thing that it changes? |
 | | [two-witnesses](two-witnesses.md) | What is one holder's word worth? |
 | | [exact-margins](exact-margins.md) | How exactly must margins agree? |
 | | [copying-datasets](copying-datasets.md) | How is a sealed dataset copied? |
@@ -118,6 +120,8 @@ One page for each key design decision: the problem, the options with their numbe
 | | [structure-not-values](structure-not-values.md) | What tells a loader that a file is unfinished? |
 | | [yt-defaults](yt-defaults.md) | What does `from_yt` do when it is told nothing? |
 | | [loading-meshes](loading-meshes.md) | How does a mesh become leaves? |
+| | [facts-of-a-mesh](facts-of-a-mesh.md) | Where do a mesh's units, boundaries, gamma and geometry come from? |
+| | [proof-of-a-load](proof-of-a-load.md) | How are a load's voxels held to the file's own cells or particles? |
 | | [whole-outputs](whole-outputs.md) | When is an output finished, and who loads it? |
 | | [numbers-from-leaves](numbers-from-leaves.md) | How are refined datasets read, summed and derived? |
 | | [seeing-a-refined-mesh](seeing-a-refined-mesh.md) | How are bits, parts and meshes checked and shown? |
