@@ -11,3 +11,5 @@
 **Tests.** `test_naming_changes.py`.
 
 **Cost.** One more round trip for each load that creates a dataset, and for each copy and derivation.
+
+**What the fix broke.** A creation now begins with an expected refusal, whose traceback was a cycle. So an HDF5 file stayed open after its upload, and could not be written again. The tests of importers showed it, and the traceback is now dropped.

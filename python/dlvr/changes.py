@@ -20,3 +20,4 @@ def as_of_now(call: Callable[[str], _Answer]) -> _Answer:
             if refusal.revision is None:
                 raise
             revision = refusal.revision
+            refusal.__traceback__ = None  # It is a cycle, which would keep the caller's files open.
