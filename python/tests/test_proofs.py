@@ -301,3 +301,12 @@ def test_a_mesh_needs_no_header_of_particles():
     run = yt.load_uniform_grid({"density": (np.ones((4, 4, 4)), "g/cm**3")}, (4, 4, 4))
     volume, run.parameters = from_yt(run, DENSITY), 0  # As yt leaves those of openPMD.
     assert mass_of(volume) == 1
+
+
+def test_particles_that_yt_counts_and_does_not_read_are_refused():
+    data = {f"particle_position_{axis}": np.full(3, 0.5) for axis in "xyz"} | {"particle_mass": np.ones(3)}
+    run = yt.load_uniform_grid(data | {"density": np.ones((4, 4, 4))}, (4, 4, 4))
+    assert run.particle_type_counts == {"io": 3} and counted(run) == 3
+    run.stream_handler.fields[0].update({("io", name): np.zeros(0) for name in data})  # As for some of openPMD's files.
+    with pytest.raises(BadVolume, match="yt reads none"):
+        counted(run)

@@ -101,6 +101,12 @@ class ParticleGrid:
         if not (field.is_of_particles or is_summed):
             return
         own = self._own_totals(_kind_of(field)) if field.is_of_particles else self._own_totals(kind, method)
+        dataset = field.mesh.dataset
+        is_of_all = field.mesh.grids and (kind == "all" or (kind,) == tuple(dataset.particle_types_raw))
+        if is_of_all and not total and not any(_chunks(field, kind)) and sum(dataset.particle_type_counts.values()):
+            raise BadVolume(
+                "its file has particles, but yt reads none of them. Give their arrays to yt.load_particles."
+            )
         if self._weighed:
             miss = own.missed_by(sum(self._weighed.values(), Totals()), RESAMPLING)
         else:
