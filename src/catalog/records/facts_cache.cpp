@@ -23,6 +23,7 @@ constexpr Duration kDiskPatience = std::chrono::milliseconds(250);
 // Filling the disk leaves the link and the catalog alone for this many times as long as it has used them. It does not
 // rest before the timesteps that a movie is about to show.
 constexpr int kRestPerRead = 2;
+constexpr int kRestPerSearch = 50;
 constexpr uint32_t kComingTimesteps = 4;
 // A shorter read shows only the catalog's round trip.
 constexpr size_t kLeastTimedBytes = 64 << 10, kTimingsKept = 4;
@@ -154,25 +155,32 @@ bool FactsCache::is_coming(const TimestepKey& key) const {
 }
 
 // Among ready timesteps. Most wait until the replica is loaded, since repair and the status wait for that.
-const BlockTable* FactsCache::next_where(const std::function<bool(const BlockTable&)>& is_due) const {
+const BlockTable* FactsCache::next_where(Search& search, const std::function<bool(const BlockTable&)>& is_due) const {
+  const Time began = Clock::now();
+  if (std::exchange(search.asked, asked_last_) != asked_last_) search.at = asked_last_;
   const auto& all = catalog_.replica().block_tables();
   const bool is_loaded = catalog_.replica().unloaded().empty();
-  const auto middle = all.lower_bound(asked_last_);
+  const auto middle = all.lower_bound(search.at);
   for (const auto& part : {std::ranges::subrange(middle, all.end()), std::ranges::subrange(all.begin(), middle)}) {
     for (const auto& [key, block_table] : part) {
-      if ((is_loaded || is_coming(key)) && block_table.is_complete() && is_due(block_table)) return &block_table;
+      if (!(is_loaded || is_coming(key)) || !block_table.is_complete() || !is_due(block_table)) continue;
+      search.at = key;
+      return &block_table;
     }
   }
+  search.at = asked_last_;
+  search.rested = began + kRestPerSearch * (Clock::now() - began);
   return nullptr;
 }
 
 Async<> FactsCache::read_ahead() {
-  while (true) {
+  for (Search search;;) {
     const size_t room = free_bytes();
     const BlockTable* next = next_where(
-        [&](const BlockTable& table) { return bytes_of(table.packed_tree()) <= room && !is_in_memory(table); });
+        search, [&](const BlockTable& table) { return bytes_of(table.packed_tree()) <= room && !is_in_memory(table); });
     if (next == nullptr) {
       co_await catalog_.changed().wait();
+      if (search.rested > Clock::now()) co_await sleep_for(search.rested - Clock::now());
       continue;
     }
     try {
@@ -188,16 +196,18 @@ Async<> FactsCache::read_ahead() {
 Async<> FactsCache::keep_files() {
   co_await files_.open();
   Revision swept = 0;
+  Search search;
   for (Time rested;;) {
     if (std::exchange(swept, catalog_.directory().edition) != catalog_.directory().edition)
       co_await files_.remove_deleted();
     const bool is_resting = Clock::now() < rested;
-    const BlockTable* next = next_where([&](const BlockTable& table) {
+    const BlockTable* next = next_where(search, [&](const BlockTable& table) {
       return !files_.has(table) && (!is_resting || is_coming(table.key()) || is_in_memory(table)) &&
              files_.has_room_for(table);
     });
     if (next == nullptr) {
       co_await chores_changed_.wait(is_resting ? rested : Clock::now() + kRetryPause);
+      if (search.rested > Clock::now()) co_await sleep_for(search.rested - Clock::now());
       continue;
     }
     try {
@@ -221,6 +231,8 @@ size_t FactsCache::free_bytes() const {
 }
 
 void FactsCache::make_room(size_t bytes) {
+  trimmed_ = Clock::now();
+  if (free_bytes() > bytes) return;
   std::vector<std::pair<Time, TimestepKey>> by_use;
   by_use.reserve(entries_.size());
   for (const auto& [key, entry] : entries_) by_use.emplace_back(entry.used, key);
@@ -230,7 +242,6 @@ void FactsCache::make_room(size_t bytes) {
     bytes += entries_.at(key).bytes();
     if (bytes > limit_bytes_ && !is_first) destroy_on(workers_, entries_.extract(key));
   }
-  trimmed_ = Clock::now();
 }
 
 }  // namespace dlvr

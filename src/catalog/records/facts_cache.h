@@ -53,12 +53,18 @@ class FactsCache {
     Duration took;
   };
 
+  // Where a search of the timesteps goes on. It begins anew at each one that is asked for.
+  struct Search {
+    TimestepKey asked, at;
+    Time rested;  // A search that finds nothing has walked them all, and is not repeated before this.
+  };
+
   Async<Facts> load(BlockTable block_table);
   Async<std::vector<Summary>> read(BlockTable block_table);
   Async<std::vector<Summary>> read_catalog(BlockTable block_table);
   Async<> read_ahead();
   Async<> keep_files();
-  const BlockTable* next_where(const std::function<bool(const BlockTable&)>& is_due) const;
+  const BlockTable* next_where(Search& search, const std::function<bool(const BlockTable&)>& is_due) const;
   bool is_coming(const TimestepKey& key) const;
   size_t free_bytes() const;
   void make_room(size_t bytes);
