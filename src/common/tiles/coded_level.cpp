@@ -36,7 +36,7 @@ void for_each_layer(const TileGrid& grid, const std::function<void()>& pace, Vis
 }  // namespace
 
 uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::string& out,
-                      const std::function<void()>& on_read) {
+                      const std::function<void()>& on_read, const std::function<void()>& pace) {
   DLVR_CHECK(std::ssize(values) == box.count());
   const uint64_t raw_checksum = checksum(std::as_bytes(values));
   const TileGrid grid(box);
@@ -61,6 +61,7 @@ uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::s
       by_tile.append(sections[n]).append(reinterpret_cast<const char*>(&sum), sizeof sum);
       entry.bytes[n] = sections[n].size() + sizeof sum;
     }
+    if (pace) pace();
   }
   if (on_read) on_read();
   const TileIndex index(box, raw_checksum, std::move(entries));

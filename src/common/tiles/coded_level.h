@@ -13,9 +13,9 @@ namespace dlvr {
 constexpr size_t ample_coded_bytes(size_t float_bytes) { return float_bytes + float_bytes / 4; }
 
 // Appends the coded level, and returns the checksum of its floats.
-// It calls `on_read` once it needs the values no more, before `out` grows.
+// It calls `on_read` once it needs the values no more, before `out` grows, and `pace` after each tile.
 uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::string& out,
-                      const std::function<void()>& on_read = {});
+                      const std::function<void()>& on_read = {}, const std::function<void()>& pace = {});
 
 // Throws a Fault, "bad_checksum", unless the index and every tile match their checksums.
 void check_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded);

@@ -67,6 +67,8 @@ DrawService::DrawService(Node& node, Store& store)
                       send_answers_soon();
                     }),
       uplink_(node.endpoint(), draw_threads_) {
+  // Otherwise sketches would sleep off the whole level's time.
+  store.pace_recoding_with([this] { throttle_.pace(); });
   if (const int64_t most_mb = node.config().holder.drawing_mb; most_mb > 0) {
     // A cache takes in a task's tiles, unless it is too small for them.
     const size_t free_tile_bytes = brick_cache_.limit_bytes() / (is_short_of_memory(node.config()) ? 2 : 1);

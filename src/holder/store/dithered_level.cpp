@@ -109,7 +109,7 @@ bool decode_tile(const IndexBox& box, uint64_t raw_checksum, const Entry& entry,
 }  // namespace
 
 bool decode_dithered_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded,
-                           std::span<float> values) {
+                           std::span<float> values, const std::function<void()>& pace) {
   const TileGrid grid(box);
   std::vector<Entry> entries(grid.size());
   const size_t index_bytes = sizeof(uint64_t) + std::span(entries).size_bytes();
@@ -126,6 +126,7 @@ bool decode_dithered_level(const IndexBox& box, uint64_t raw_checksum, std::span
     const IndexBox part = grid.voxels_of(grid.tiles().at(tile));
     if (!decode_tile(part, raw_checksum, entries[tile], sections[tile], own)) return false;
     copy_overlap(part, own, box, values);
+    pace();
   }
   return checksum(std::as_bytes(values)) == raw_checksum;
 }

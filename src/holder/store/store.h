@@ -124,6 +124,8 @@ class Store {
 
   // The items that an earlier release stored, pack by pack.
   std::vector<std::vector<ItemKey>> old_items() const { return index_.old_items(); }
+  // Any read of those codes a whole level anew, and calls this between its tiles. Set it before the first.
+  void pace_recoding_with(Pace pace) { recoding_pace_ = std::move(pace); }
   // Stores one such pack's items in today's code. Each has a whole, synced copy at every moment. Throws as put() does.
   void convert(std::span<const ItemKey> keys, const Pace& pace);
 
@@ -163,6 +165,7 @@ class Store {
   StoreIndex index_;
   TreeNotes trees_{folder_.disk()};
   const uint64_t limit_bytes_;
+  Pace recoding_pace_ = [] {};
   mutable std::mutex doubting_;
   std::map<ItemKey, int> failed_verifications_;
   std::atomic<uint64_t> bytes_read_ = 0, failed_reads_ = 0;

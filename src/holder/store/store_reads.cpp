@@ -110,8 +110,8 @@ bool Store::read_floats(const Place& place, File& file, Level level, std::span<f
   std::string coded;
   const std::span<std::byte> bytes = grow(coded, place.bytes(level));
   if (!read_bytes(place, file, level, 0, bytes)) return false;
-  if (place.pack->table.dithered) return decode_dithered_level(place.box(level), sum, bytes, values);
-  return passes([&] { decode_level(place.box(level), sum, bytes, values); });
+  if (place.pack->table.dithered) return decode_dithered_level(place.box(level), sum, bytes, values, recoding_pace_);
+  return passes([&] { decode_level(place.box(level), sum, bytes, values, recoding_pace_); });
 }
 
 // Appends nothing unless it succeeds.
@@ -119,7 +119,7 @@ bool Store::read_coded(const Place& place, File& file, Level level, std::string&
   if (!place.pack->table.is_current()) {
     Voxels voxels = blank(level, place.box(level));
     if (!read_floats(place, file, level, voxels.values)) return false;
-    encode_level(voxels.box, voxels.values, bytes, [&] { voxels.values = std::vector<float>(); });
+    encode_level(voxels.box, voxels.values, bytes, [&] { voxels.values = std::vector<float>(); }, recoding_pace_);
     return true;
   }
   size_t size = bytes.size();

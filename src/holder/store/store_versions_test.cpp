@@ -26,6 +26,15 @@ std::string all_floats(Store& store) {
   return floats;
 }
 
+TEST_F(StoreTest, AFramesReadOfAnOldLevelIsPacedWhileItDecodesAndWhileItCodes) {
+  write_dithered_pack(*disk);
+  restart();
+  size_t paces = 0;
+  store->pace_recoding_with([&] { ++paces; });
+  const TileSet tiles = store->open_tiles(*store->blocks().begin(), 0);
+  EXPECT_EQ(paces, 2 * tiles.index().grid().size());
+}
+
 TEST_F(StoreTest, ConvertsDitheredPacksAndLosesNothingWhereverItIsCutShort) {
   write_dithered_pack(*disk);
   restart();
