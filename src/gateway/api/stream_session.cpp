@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "common/base/check.h"
 #include "common/net/tcp.h"
 #include "common/protocol/frame_json.h"
 #include "gateway/access/lease.h"
@@ -88,7 +89,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
 
   void frame(std::optional<int64_t> seq, bool final, std::string png) override {
     if (permit_.is_revoked()) return;  // watch_permit() ends the request.
-    if (final) under_way_.erase(*seq);
+    if (final) end(*seq);
     try {
       waiting_picture_ = api_.quotas.hold_unread(permit_.token_hash(), png.size());
       api_.blocks.make_way_for_picture(png.size());
@@ -99,17 +100,17 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     flush();
   }
   void refused(std::optional<int64_t> seq, int retry_limit_ms) override {
-    under_way_.erase(*seq);
+    end(*seq);
     outbox_.add_refusal(seq, refusal_json(NoTime(retry_limit_ms)));
     writer_.doubt();
     flush();
   }
   void refused_from_memory(std::optional<int64_t> seq) override {
-    under_way_.erase(*seq);
+    end(*seq);
     refuse(seq, places_from_memory());
   }
   void superseded(int64_t seq) override {
-    under_way_.erase(seq);
+    end(seq);
     outbox_.add_superseded(seq);
     flush();
   }
@@ -122,6 +123,12 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   double shared_bytes_per_s() const override { return caller_->shared_bytes_per_s(); }
 
  private:
+  // Each request that has started ends once.
+  void end(int64_t seq) {
+    const size_t ended = under_way_.erase(seq);
+    DLVR_CHECK(ended == 1);
+  }
+
   // Keeps the session alive meanwhile.
   void start_task(Async<> task) {
     spawn(api_.node.loop(), hang_up_on_bug(std::move(task), [self = shared_from_this()] { self->close(); }));
@@ -164,7 +171,10 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
 
   void start(ResolvedRequest resolved, int64_t seq, Time arrived) {
     if (closed_) return;
-    if (seq < started_seq_) return superseded(seq);
+    if (seq < started_seq_) {
+      outbox_.add_superseded(seq);
+      return flush();
+    }
     started_seq_ = seq;
     if (!frames_) frames_ = api_.frames.open(permit_.user().name, *this);
     under_way_[seq] = {api_.blocks.make_way(), Tally(api_.answers_owed)};

@@ -23,8 +23,8 @@ constexpr Duration kSettleTime = 300ms;
 // A refusal that could have left at once must not be late for a hiccup of the gateway's.
 constexpr Duration kTrialMargin = 50ms;
 constexpr Duration kLongEncoderWait = 150ms, kLongTurn = 35ms;
-// Shedding work shortens the turns at once, and the overload would be back if that ended it.
-constexpr Duration kOverloadLasts = 1500ms;
+// Shedding work shortens the turns at once, so an overload ends only when they have been short for a while.
+constexpr Duration kShortTurn = 12ms, kOverloadEnds = 400ms, kOverloadMayLast = 1500ms;
 // Long turns are not the doing of so few.
 constexpr size_t kFewFrames = 4;
 
@@ -78,7 +78,8 @@ void Delivery::tick(Time now) {
   encoder_.fade(gap);
   if (frames_.empty()) return;
   reserve_.note_tick(gap);
-  if (reserve_.turn() > kLongTurn && frames_.size() > kFewFrames) overloaded_until_ = now + kOverloadLasts;
+  if (is_overloaded() ? reserve_.turn() > kShortTurn : reserve_.turn() > kLongTurn && frames_.size() > kFewFrames)
+    overloaded_ = now;
   double shared = 0;
   for (const auto& [id, frame] : frames_) shared = std::max(shared, link_of(frame).shared_bytes_per_s());
   outlet_.set_rate(std::min(inward_(), shared), now);
@@ -230,14 +231,18 @@ Time Delivery::earliest_timeout(FrameId id) const {
 }
 
 void Delivery::begin_composing(FrameId id, RayGrid grid, Time now) {
-  encoder_.begin(id, encoder_work(frames_.at(id), grid), now);
+  encoder_.begin(id, encoder_work(frames_.at(id), grid), due(id), now);
 }
 
 void Delivery::end_composing(FrameId id, const Source& source, Time now) {
   reserve_.note_composed(frames_.at(id).shot.pixels(source.grid), encoder_.end(id, now));
 }
 
-bool Delivery::is_pressed() const { return is_overloaded() || encoder_.wait() > kLongEncoderWait; }
+bool Delivery::is_overloaded() const { return overloaded_ && ticked_ < *overloaded_ + kOverloadEnds; }
+
+bool Delivery::stays_overloaded(Time until) const { return is_overloaded() && until < *overloaded_ + kOverloadMayLast; }
+
+bool Delivery::is_pressed(FrameId id) const { return is_overloaded() || encoder_.wait(due(id)) > kLongEncoderWait; }
 
 bool Delivery::make_room(FrameId id, size_t bytes, Time now) {
   Frame& frame = frames_.at(id);

@@ -84,9 +84,12 @@ class Delivery {
   void begin_composing(FrameId frame, RayGrid grid, Time now);
   void end_composing(FrameId frame, const Source& source, Time now);
   // Whether its frames have lately been more than the gateway's loop can serve, with the processor time that it gets.
-  bool is_overloaded() const { return ticked_ < overloaded_until_; }
-  // The same, or pictures queue for the encoder. It should then make only what frames must have.
-  bool is_pressed() const;
+  bool is_overloaded() const;
+  // Whether that may well last until then.
+  bool stays_overloaded(Time until) const;
+  // Whether it is overloaded, or this frame's picture would queue for the encoder. Only what the frame must have should
+  // then be made.
+  bool is_pressed(FrameId frame) const;
   // Whether a PNG that is there already can leave in time, and hurt no other frame. If so, time is kept for it.
   bool make_room(FrameId frame, size_t bytes, Time now);
   // Gives false if the PNG cannot be sent: it is too large, or was taken too soon for its timeouts to be true.
@@ -168,7 +171,8 @@ class Delivery {
   PngSizes sizes_;
   std::map<StreamId, Stream> streams_;
   std::map<FrameId, Frame> frames_;
-  Time ticked_, overloaded_until_;
+  Time ticked_;
+  std::optional<Time> overloaded_;  // When it last showed.
 };
 
 }  // namespace dlvr

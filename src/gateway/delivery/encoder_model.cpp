@@ -19,13 +19,10 @@ double EncoderModel::work_of(double pixels, size_t blocks) {
   return std::max(pixels + kPixelsPerRow * static_cast<double>(blocks), kLeastPixels) / 1e6;
 }
 
-void EncoderModel::begin(FrameId frame, double work, Time now) {
-  jobs_[frame] = {work, now};
-  count_queue();
-}
+void EncoderModel::begin(FrameId frame, double work, Time due, Time now) { jobs_[frame] = {work, due, now}; }
 
 Duration EncoderModel::end(FrameId frame, Time now) {
-  const auto [work, begun] = jobs_.at(frame);
+  const auto [work, due, begun] = jobs_.at(frame);
   cancel(frame);
   const bool was_alone = begun >= last_ended_ && jobs_.empty();
   const Duration own = now - std::max(begun, std::exchange(last_ended_, now));
@@ -36,14 +33,14 @@ Duration EncoderModel::end(FrameId frame, Time now) {
   return own;
 }
 
-void EncoderModel::cancel(FrameId frame) {
-  if (jobs_.erase(frame) > 0) count_queue();
-}
+void EncoderModel::cancel(FrameId frame) { jobs_.erase(frame); }
 
-void EncoderModel::count_queue() {
+Duration EncoderModel::wait(Time due) const {
   double all = 0, largest = 0;
-  for (const auto& [frame, job] : jobs_) all += job.work, largest = std::max(largest, job.work);
-  queued_ = all - largest;
+  for (const auto& [frame, job] : jobs_) {
+    if (job.due <= due) all += job.work, largest = std::max(largest, job.work);
+  }
+  return time_for(all - largest);
 }
 
 void EncoderModel::fade(Duration elapsed) {

@@ -13,7 +13,7 @@ class EncoderModel {
   // Of a picture, in megapixels. Its manifest's rows count too.
   static double work_of(double pixels, size_t blocks);
 
-  void begin(FrameId frame, double work, Time now);
+  void begin(FrameId frame, double work, Time due, Time now);
   // Gives the picture's own share of the time, without its wait for others.
   Duration end(FrameId frame, Time now);
   void cancel(FrameId frame);
@@ -22,19 +22,16 @@ class EncoderModel {
 
   bool has(FrameId frame) const { return jobs_.contains(frame); }
   Duration time_for(double work) const;
-  // Until it is through with what it has in hand. One large picture is no queue, so the largest is left out.
-  Duration wait() const { return time_for(queued_); }
+  // Of a picture that is due then, for those in hand. One large picture is no queue, so the largest is left out.
+  Duration wait(Time due) const;
 
  private:
   struct Job {
     double work = 0;
-    Time begun;
+    Time due, begun;
   };
 
-  void count_queue();
-
   std::map<FrameId, Job> jobs_;
-  double queued_ = 0;
   Time last_ended_;
   double usual_s_ = 0.008;                 // For a megapixel, near the best of the pictures that were alone.
   double recent_s_ = 0, recent_work_ = 0;  // Both fade.

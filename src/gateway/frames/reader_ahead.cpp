@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/fault.h"
+#include "gateway/schedule/planning.h"
 
 namespace dlvr {
 
@@ -33,8 +34,8 @@ Async<> ReaderAhead::read(std::shared_ptr<Viewer> viewer, FrameRequest request, 
       auto ranked_view =
           Clock::now() < stale ? std::make_shared<const RankedView>(*timestep.facts, request.view) : nullptr;
       asio::post(loop_, [=, this, ranked_view = std::move(ranked_view)] {
-        if (ranked_view) order(viewer->id, request, timestep, *ranked_view, forecast.within);
-        viewer->is_planning = false;
+        viewer->is_planning = ranked_view != nullptr;
+        if (ranked_view) order(viewer, request, timestep, ranked_view, forecast.within);
       });
     });
   } catch (const Fault& fault) {
@@ -43,14 +44,21 @@ Async<> ReaderAhead::read(std::shared_ptr<Viewer> viewer, FrameRequest request, 
   }
 }
 
-void ReaderAhead::order(FrameId id, const FrameRequest& request, const ReadyTimestep& timestep,
-                        const RankedView& ranked_view, Duration within) {
-  const TimestepFacts& facts = *timestep.facts;
-  const auto subject = std::make_shared<const Subject>(facts.key, facts.geometry, request.view, facts.content);
-  const Duration limit = std::chrono::milliseconds(request.limit_ms);
-  for (auto& [holder, tasks] :
-       plan_reading(ranked_view, timestep, fleet_, limit, within, Clock::now(), bit_options_for(request, ranked_view)))
-    send_(holder, {id, subject, std::move(tasks), true});
+void ReaderAhead::order(const std::shared_ptr<Viewer>& viewer, const FrameRequest& request,
+                        const ReadyTimestep& timestep, const std::shared_ptr<const RankedView>& ranked_view,
+                        Duration within) {
+  rankers_.post(Time::max(), [=, this, timestep = snapshot_of(timestep), fleet = fleet_.snapshot(ranked_view->style()),
+                              taken = Clock::now()] {
+    const TimestepFacts& facts = *timestep.facts;
+    const auto subject = std::make_shared<const Subject>(facts.key, facts.geometry, request.view, facts.content);
+    const Duration limit = std::chrono::milliseconds(request.limit_ms);
+    auto by_holder =
+        plan_reading(*ranked_view, timestep, fleet, limit, within, taken, bit_options_for(request, *ranked_view));
+    asio::post(loop_, [this, viewer, subject, by_holder = std::move(by_holder)]() mutable {
+      viewer->is_planning = false;
+      for (auto& [holder, tasks] : by_holder) send_(holder, {viewer->id, subject, std::move(tasks), true});
+    });
+  });
 }
 
 }  // namespace dlvr

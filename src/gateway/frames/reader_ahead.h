@@ -28,8 +28,8 @@ class ReaderAhead {
   };
 
   Async<> read(std::shared_ptr<Viewer> viewer, FrameRequest request, Forecast forecast);
-  void order(FrameId id, const FrameRequest& request, const ReadyTimestep& timestep, const RankedView& ranked_view,
-             Duration within);
+  void order(const std::shared_ptr<Viewer>& viewer, const FrameRequest& request, const ReadyTimestep& timestep,
+             const std::shared_ptr<const RankedView>& ranked_view, Duration within);
 
   asio::io_context& loop_;
   DeadlinePool& rankers_;

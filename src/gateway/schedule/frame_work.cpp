@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
 #include "common/protocol/receipts.h"
 
 namespace dlvr {
@@ -231,6 +232,7 @@ std::optional<Picture> FrameWork::take_picture(Time now) {
 }
 
 Picture FrameWork::hand_over(Picture picture, bool is_sketch) {
+  DLVR_CHECK(picture.is_excused);
   taken_ = {picture.cuts,      picture.added_error, picture.error_of_holes,
             picture.has_holes, is_sketch,           picture.has_timeouts};
   Manifest& manifest = picture.manifest;

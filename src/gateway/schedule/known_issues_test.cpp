@@ -32,17 +32,6 @@ TEST_F(KnownIssues, AFrameThatEndsBeforeDistantHoldersSilenceTellsIsRefusedLate)
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_at, kTestStart + 200ms), "refused_at");
 }
 
-// As holders do that have memory for only one block.
-TEST_F(KnownIssues, ATaskThatIsTooLargeForItsHoldersIsNotSplit) {
-  const FrameRequest request{
-      .limit_ms = 2000, .view = {.width = 320, .height = 320, .camera = kTestCamera}, .full_detail = true};
-  scheduler.request(stream, request, timestep, std::nullopt, now, now);
-  const Manifest& manifest = run_to_end([](const SentTask& task) {
-    return std::ranges::count(*task.task.levels, 0) > 1 ? ResultKind::declined : ResultKind::drawn;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(manifest.levels, testing::Each(0)), "manifest.levels");
-}
-
 // Admission counts the lag that has been seen, and not what the frames that it has admitted will add.
 TEST_F(KnownIssues, AnOverloadedGatewayComposesTooLate) {
   request(std::nullopt);

@@ -150,6 +150,17 @@ TEST_F(Overload, AFinerPassIsRecoveredFromAStalledHolderThatAlsoOwesTheSketch) {
   EXPECT_THAT(manifest.levels, Each(0));
 }
 
+// As holders do that have memory for only one block.
+TEST_F(Overload, ATaskThatIsTooLargeForItsHoldersIsSplit) {
+  const FrameRequest request{
+      .limit_ms = 2000, .view = {.width = 320, .height = 320, .camera = kTestCamera}, .full_detail = true};
+  scheduler.request(stream, request, timestep, std::nullopt, now, now);
+  const Manifest& manifest = run_to_end([](const SentTask& task) {
+    return std::ranges::count(*task.task.levels, 0) > 1 ? ResultKind::declined : ResultKind::drawn;
+  });
+  EXPECT_THAT(manifest.levels, Each(0));
+}
+
 TEST_F(Overload, APassThatIsWidelyHandedBackNearTheEndSendsNoRetries) {
   request(1);
   run_for(1300ms, only_draw([](const SentTask& task) {

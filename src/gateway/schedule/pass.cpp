@@ -27,6 +27,8 @@ constexpr double kCheapSketchSeconds = 0.08;
 constexpr double kSketchesInHand = 4;
 // Of a pass's time: the longest that it waits to hear of spare copies, since a holder may have stalled.
 constexpr double kSparesShare = 0.25;
+// Times its forecast: what a piece must have left to be split for its size.
+constexpr int kTimeToSplit = 4;
 // A few holders that hand work back say nothing of the fleet.
 constexpr int kManyDeclined = 8;
 
@@ -206,6 +208,20 @@ bool Pass::can_improve(const Slot& slot) const {
   return false;
 }
 
+// All its holders have handed it back, with time for it many times over. So it is their memory that it does not fit.
+bool Pass::is_too_large(const Slot& slot, Time now) const {
+  if (!terms_.full_detail || !dispatcher_.unclaimed(slot.planned)) return false;
+  const Drawing& planned = dispatcher_.drawing(slot.planned);
+  const Attempt& first = dispatcher_.attempts()[planned.attempts.front()];
+  const auto has_declined = [&](const Drawer& one) {
+    return std::ranges::any_of(planned.failures, [&](const TaskFailure& failure) {
+      return failure.holder == one.holder && failure.kind == EventKind::timeout && failure.sent >= first.sent;
+    });
+  };
+  return now + kTimeToSplit * (first.expected - first.sent) < times_.rescue() &&
+         std::ranges::all_of(dispatcher_.candidates(slot.planned), has_declined);
+}
+
 // Tells whether it needs no further review, unless something changes.
 bool Pass::review(SlotId id, Time now) {
   Slot& slot = slots_[id];
@@ -217,8 +233,9 @@ bool Pass::review(SlotId id, Time now) {
   const Piece& piece = planned.estimate.piece;
   const bool has_nobody = dispatcher_.candidates(slot.planned).empty();
   const Assigner& assigner = dispatcher_.assigner();
-  if (piece.size() > 1 &&
-      (has_nobody ? !assigner.is_lost(piece) : planned.attempts.empty() && assigner.is_fragile(piece))) {
+  if (piece.size() > 1 && (has_nobody                 ? !assigner.is_lost(piece)
+                           : planned.attempts.empty() ? assigner.is_fragile(piece)
+                                                      : is_too_large(slot, now))) {
     close(id);
     slot.is_split = true;
     for (const Piece& part : frame_.ranked_view->split(piece)) {

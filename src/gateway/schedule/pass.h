@@ -85,6 +85,7 @@ class Pass {
   void insure(Time now);
   bool owes_a_try(const Slot& slot) const;
   void try_for_latecomers(Time now);
+  bool is_too_large(const Slot& slot, Time now) const;
   bool review(SlotId id, Time now);
   bool recover(SlotId id, Time now);
   std::optional<Time> try_level(SlotId id, Level level, Time now);

@@ -5,18 +5,17 @@
 namespace dlvr {
 namespace {
 
-// Without the calls that only the loop may make. So a plan knows of no spare copies, and its pass finds them.
-ReadyTimestep snapshot_of(const ReadyTimestep& timestep) {
-  ReadyTimestep snapshot{timestep.facts, timestep.replicas};
-  if (timestep.colours) snapshot.colours = std::make_shared<const ReadyTimestep>(snapshot_of(*timestep.colours));
-  return snapshot;
-}
-
 Time start_on(const HolderModel& holder, Priority priority, Time now) {
   return std::max(holder.processor.free_at[static_cast<int>(priority)], now);
 }
 
 }  // namespace
+
+ReadyTimestep snapshot_of(const ReadyTimestep& timestep) {
+  ReadyTimestep snapshot{timestep.facts, timestep.replicas};
+  if (timestep.colours) snapshot.colours = std::make_shared<const ReadyTimestep>(snapshot_of(*timestep.colours));
+  return snapshot;
+}
 
 Planning::Planning(PlanKind kind, Choose choose, const PassContext& frame, const SchedulePolicy& policy,
                    FrameTerms terms, Time now)

@@ -7,6 +7,9 @@
 
 namespace dlvr {
 
+// Without the calls that only the loop may make. So a plan knows of no spare copies, and its pass finds them.
+ReadyTimestep snapshot_of(const ReadyTimestep& timestep);
+
 enum class PlanKind : uint8_t { sketch, finer };
 
 class Planning {

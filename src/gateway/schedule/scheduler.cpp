@@ -84,7 +84,7 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
 void Scheduler::outdate(Frame& frame) {
   const auto stands_in = [&](FrameId id) {
     return id < frame.id && delivery_.due(id) <= delivery_.due(frame.id) &&
-           (delivery_.is_pressed() || (!frame.work && !frames_.at(id).work));
+           (delivery_.is_pressed(frame.id) || (!frame.work && !frames_.at(id).work));
   };
   const bool has_stand_in = std::ranges::any_of(streams_.at(frame.stream).frames, stands_in);
   if (!frame.has_started || frame.is_shown || has_stand_in) return supersede(frame);
@@ -104,7 +104,7 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
   const Time latest = delivery_.is_overloaded() ? frame.times.arrived + DragPace::kLongestDragGap
                                                 : delivery_.last_refusal(frame.id) - 7 * kTick;
   const bool can_wait = now < std::min(latest, frame.times.arrived + (frame.times.finish - frame.times.arrived) / 4);
-  if (ahead > 0 && can_wait && (ahead > 2 || delivery_.is_pressed() || stream.pace.is_too_soon(now))) return;
+  if (ahead > 0 && can_wait && (ahead > 2 || delivery_.is_pressed(frame.id) || stream.pace.is_too_soon(now))) return;
   frame.has_started = true;
   note_timing("start frame={}", frame.id);
   host_.rank(frame.id, frame.request.view, frame.timestep);
@@ -313,10 +313,11 @@ void Scheduler::update_times(Frame& frame) {
 
 void Scheduler::refine(Frame& frame, Time now) {
   const Time longest_wait = frame.times.arrived + (frame.times.finish - frame.times.arrived) / 3;
-  if (delivery_.is_overloaded() && delivery_.has_png(frame.id) && !frame.work->terms().is_patient)
+  if (delivery_.stays_overloaded(frame.times.rescue()) && delivery_.has_png(frame.id) &&
+      !frame.work->terms().is_patient)
     frame.work->begin_no_more();
-  const bool waits = delivery_.is_pressed() && now < frame.times.rescue();
-  if (frame.trial || waits || now < std::min(speeds_known_from_, longest_wait) || !frame.work->is_pass_due(now)) return;
+  if (frame.trial || now < std::min(speeds_known_from_, longest_wait) || !frame.work->is_pass_due(now)) return;
+  if (delivery_.is_pressed(frame.id) && now < frame.times.rescue()) return;
   const RayGrid densest = delivery_.expect_pass(frame.id, 0, now);
   update_times(frame);
   frame.work->want_pass(densest, now);

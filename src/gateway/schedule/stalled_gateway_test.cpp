@@ -48,11 +48,20 @@ TEST_F(StalledGateway, ItsLagRefusesNoFrameThatHasTimeForIt) {
 TEST_F(StalledGateway, ALoopThatIsFullSendsEachSketchOnceAndRefinesNothing) {
   for (int user = 0; user < 5; ++user) request_on(other_user(), std::nullopt, 2000, 320);
   lag(60ms, 10);
-  request(1);
+  request(1, 1500);
   const FrameId own = std::ranges::max(sent, {}, &SentTask::frame).frame;
   run_for(10ms, all_draw);
   EXPECT_THAT(kinds_for(1), ElementsAre(Received::final));
   for (const SentTask& task : sent) EXPECT_TRUE(task.frame != own || task.finest() == kCoarsest);
+}
+
+TEST_F(StalledGateway, AFrameThatOutlastsAnOverloadIsRefined) {
+  for (int user = 0; user < 5; ++user) request_on(other_user(), std::nullopt, 2000, 320);
+  lag(60ms, 10);
+  request(1, 5000);
+  run_for(5200ms, all_draw);
+  ASSERT_THAT(kinds_for(1), Contains(Received::final));
+  EXPECT_THAT(std::ranges::find(delivered.rbegin(), delivered.rend(), 1, &Received::seq)->manifest.levels, Each(0));
 }
 
 TEST_F(StalledGateway, ALoopThatIsOnlyStoppedNowAndThenStillRefines) {
@@ -85,6 +94,17 @@ TEST_F(StalledGateway, FramesForWhichTheEncoderHasNoTimeAreRefusedAtOnce) {
   EXPECT_THAT(delivered, Each(testing::Field(&Received::kind, Received::refusal)));
   request(1, 1000);
   EXPECT_THAT(kinds_for(1), IsEmpty()) << "it is due first";
+}
+
+TEST_F(StalledGateway, PatientPicturesThatQueueForTheEncoderCostAnInteractiveFrameNoDetail) {
+  composes = false;
+  for (int user = 0; user < 10; ++user) request_on(other_user(), std::nullopt, 60'000, 4096);
+  run_for(20ms, all_draw);
+  composes = true;
+  request(1);
+  run_for(100ms, all_draw);
+  ASSERT_THAT(kinds_for(1), Contains(Received::final));
+  EXPECT_THAT(delivered.back().manifest.levels, Each(0));
 }
 
 TEST_F(StalledGateway, AnOutdatedViewIsSupersededInTimeForADistantClient) {
