@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import gc
 import re
+import shutil
 import tracemalloc
 import warnings
 from pathlib import Path
@@ -93,6 +94,15 @@ def test_a_replaced_file_is_read_afresh(tmp_path):
     flash_uniform(tmp_path / "b_hdf5_plt_cnt_0001", 2 * CUBE, (1, 1, 1))
     (tmp_path / "b_hdf5_plt_cnt_0001").rename(path)
     assert integral(from_yt(path, DENSITY)) == pytest.approx(2 * integral(from_yt(kept, DENSITY)))
+
+
+def test_ramses_is_read_afresh_once_it_has_written_its_gas(tmp_path):
+    own = Path(ramses(tmp_path).directory)
+    shutil.copytree(own, later := tmp_path / "later" / own.name, ignore=shutil.ignore_patterns("hydro*"))
+    with pytest.raises(BadVolume):
+        from_yt(later / "info_00001.txt", DENSITY)
+    shutil.copy(own / "hydro_00001.out00001", later)
+    assert integral(from_yt(later / "info_00001.txt", DENSITY)) == integral(from_yt(own / "info_00001.txt", DENSITY))
 
 
 def without_scales(code, folder):

@@ -5,6 +5,7 @@ from __future__ import annotations
 import inspect
 import math
 import os
+import uuid
 from dataclasses import dataclass
 from importlib.metadata import entry_points
 from typing import Any
@@ -116,6 +117,8 @@ def _opened(kind: Any, path: str, options: dict[str, Any], facts: Facts) -> Any:
     dataset = object.__new__(kind)
     dataset.is_corrected, dataset.facts_given = True, set()
     dataset.has_units_of_load = False
+    if kind.__name__ == "RAMSESDataset":  # yt remembers under this name which of an output's files exist.
+        vars(dataset)["unique_identifier"] = uuid.uuid4().hex
     dataset.domain_offset = 0 * kind.domain_offset  # Or a plotfile would write its own into all the user's datasets.
 
     def read_header() -> None:
