@@ -23,18 +23,21 @@ The snapshot shares only the map of regions and the directory of loans, which no
 
 ## The scenes, before and after
 
-Nine cores of a shared machine: three for the users, two for the gateways and four for 18 holders. Gateways have 1 Gbit/s. Each cell is **one run**, and gives the late and the refused of all ordinary users' requests. No run had a hole.
+Nine cores of a shared machine: three for the users, two for the gateways and four for 18 holders. Gateways have 1 Gbit/s. Each cell is **one run**, and gives the late and the refused of all ordinary users' requests. Only one run had holes, as its row says.
 
 | scene | 0.6.0 | after |
 |---|---|---|
 | `gateway_dies`: 64 users of two gateways, one of which is killed | 0; 22 of 2,036 | 0; 0 of 1,625 |
-| `large_mesh`: four further users drag 200,000 leaves | 16; 57 of 1,093 | 0; 0 of 825 |
-| The same, for those four | 19; 33 of 134 | 0; 0 of 134 |
+| `large_mesh`: four further users drag 200,000 leaves | 16; 57 of 1,093 | 0; 0 of 825, and with another seed 0; 1 of 793 |
+| The same, for those four | 19; 33 of 134 | 0; 0 of 134, and with another seed 0; 0 of 162, **of which 3 had holes** |
 | `many_streams`: 400 further streams with a limit of 10 s | 114; 171 of 959 | 0; 1 of 968 |
 | `competing`: 40 users, and 12 busy processes on each of the gateway's cores | 53; 44 of 1,265 | 2; 0 of 871, and with another seed 0; 0 of 874 |
-| `dies_into_stutter`: 40 users, and the gateway that is left runs for 15 ms in 85 | 124; 118 of 1,330 | 0; 0 of 870, and with another seed 13; 6 of 908 |
+| `dies_into_stutter`: 40 users, and the gateway that is left runs for 15 ms in 85 | 124; 118 of 1,330 | 0; 0 of 870, and with another seed 13; 6 and **25; 15** of 908 |
+| `site_lost`: 64 users, and a group is cut off with its gateway | 7; 40 of 3,022 | 0; 0 of 2,644 |
+| `stutter`: the gateway runs for 20 ms in 80 | 0; 1 of 767 | 0; 0 of 513, with another seed |
 
-The later runs went on for less time after the trouble, and were of the code as it stood at each step.
+The later runs went on for less time after the trouble, and were of the code as it stood at each step. The second seed of `dies_into_stutter` also had the shorter overload, and the two were not told apart.
+In `large_mesh` the loop's longest step was 12.6 ms, and 12.9 before the mesh's users came. The aim is 10.
 
 ## What each step gained
 
@@ -79,7 +82,8 @@ The workload with blocks of 256³ needs over 25 GB of disk, and was not run.
 3. **Some steps of the loop still grow with the data:** encoding a pass's orders, `Pass::picture`, and `Assigner::candidates` in each retry, which walks all of a piece's leaves. A piece should keep the homes that its leaves share, and the worker should encode the orders. The step with 3,000 holders was not measured.
 4. **A mesh that takes longer than the limit to rank, plan or draw is refused only at its end.** A line of 131,072 leaves in 16 tiers shows it, and other users' limits of 100 ms are mostly refused meanwhile, though no longer late. Most of the gateway's time went to `Assigner::candidates` and to the ranker's `lengths_above`. Why the others are refused was not traced. Keep each timestep's last time to a first picture, and refuse by it at once.
 5. **A request still has several clocks while it waits for the catalog.** To refuse whatever is unresolved after 150 ms would end the late refusals, but would refuse every cold timestep on a busy machine, which the contract forbids as well. It needs summaries on disk before a timestep counts as ready at a gateway. Unknown tokens and datasets need an answer of their own that says "not yet known".
-6. **An admitted sketch has nothing to fall back on.** Levels 4 and 5 were not built. The expected failures in `known_issues_test.cpp` stand, but for the task that is too large for its holders.
+6. **An admitted sketch has nothing to fall back on.** Levels 4 and 5 were not built. The holes of `large_mesh` were not traced. The expected failures in `known_issues_test.cpp` stand, but for the task that is too large for its holders.
 7. **Thousands of timesteps still cost the loop.** The searches of `FactsCache` now resume, and rest after finding nothing. That has no test. The one run of its case, on cores that were not its own, still had 67 of 231 frames refused. `RegionDirector::due_sets` and `recorded_digests` still walk all timesteps.
 8. **The four clients' races share a rule, but not one table of cases.** The viewer's is in `tests/web/feed.test.mjs`.
 9. **The kernel takes a picture whole only for two seconds after a stall,** since a POST's link is measured by how long its write takes. `tcpi_busy_time` could measure it instead.
+10. **A client's own pings can make its link seem wider,** and its frames late. 0.6.0 has this too. A tester showed it with a ping every 1 to 20 ms on 20 Mbit/s. Probably Beast's reader waits to answer the ping, and so reads the first timing pong late. A frame could be timed from the earlier of that pong and its sending plus the known round trip.
