@@ -26,11 +26,12 @@ def test_a_back_up_passes_over_a_member_that_lacks_a_record(start_cluster: Start
     member, listing = cluster.catalog[0], ("get", "--keys-only", "--prefix", "dlvr/1/live/directory/lost-token/")
     key = wait_for(lambda: etcdctl(member, *listing).stdout.split(), "the revocation's record")[0].encode()
     database, foreign = member.dir / "etcd/member/snap/db", key.replace(b"dlvr/", b"else/")
-    wait_for(lambda: checksum(key) in database.read_bytes(), "the record on its disk")
+    wait_for(lambda: checksum(key, b"ada") in database.read_bytes(), "the record on its disk")
 
     pause_together([member])
     with database.open("r+b") as disk:
-        disk.write(database.read_bytes().replace(key, foreign).replace(checksum(key), checksum(foreign)))
+        moved = database.read_bytes().replace(key, foreign)
+        disk.write(moved.replace(checksum(key, b"ada"), checksum(foreign, b"ada")))
     member.resume()
     back_up = "backup", "--config", cluster.gateways[0].config_file, tmp_path / "catalog.db"
     wait_for(lambda: dlvr(*back_up, check=False).returncode == 0, "a back-up")

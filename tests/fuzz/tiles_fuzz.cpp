@@ -60,7 +60,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     return 0;
   }
   std::vector<float> values(box.count());
-  static_cast<void>(dlvr::decode_dithered_level(box, 0, input, values));
+  static_cast<void>(dlvr::decode_dithered_level(box, 0, input, values, [] {}));
   dlvr::allowing_faults([&] { dlvr::decode_any(box, input, dlvr::kFewestBits + data[3] % (dlvr::kEveryBit - 1)); });
   return 0;
 }
