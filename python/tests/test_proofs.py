@@ -15,6 +15,7 @@ from test_yt import in_pieces
 from dlvr import BadVolume, from_spherical, from_yt
 from dlvr.leaves import tiers_of
 from dlvr.readers import curved_sums, shells, smoothing, yt_levels, yt_particles
+from dlvr.readers.yt_run import Header, Output, Reading
 from dlvr.snapshot import Snapshot
 
 
@@ -310,3 +311,14 @@ def test_particles_that_yt_counts_and_does_not_read_are_refused():
     run.stream_handler.fields[0].update({("io", name): np.zeros(0) for name in data})  # As for some of openPMD's files.
     with pytest.raises(BadVolume, match="yt reads none"):
         counted(run)
+
+
+@pytest.mark.parametrize(
+    "turn",
+    [1 / 4, pytest.param(1 / 8, marks=pytest.mark.xfail(strict=True, reason="its slanting face is split too far"))],
+)
+def test_a_wedge_on_the_axis_takes_few_leaves(tmp_path, turn):
+    faces = np.linspace(0, 1, 33), np.linspace(0, 2 * np.pi * turn, 17), np.linspace(-3, 3, 9)
+    mesh_files.athena(path := tmp_path / "a.athdf", faces, {"rho": np.ones((32, 16, 8))}, "cylindrical")
+    reading = Reading([DENSITY], [None])
+    assert len(Output(str(path), Header.of(str(path), reading), reading).tree(None)) < 10_000

@@ -88,11 +88,14 @@ def test_what_happened_since_an_old_backup_comes_back(start_cluster: StartCluste
         member.restart()
     wait_for(lambda: "restart every gateway" in cluster.run("recover", check=False).stderr, "the advice")
     cluster.gateways[0].restart()  # The other one is forgotten, and must serve nobody.
-    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_ready"] == len(cluster.holders) - 1, "the others")
+    # The drained holder is let in until its disk has been searched.
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_ready"] == len(cluster.holders), "the holders")
     health = [partial(http_call, gateway.status_url, "GET", "/healthz") for gateway in cluster.gateways]
     wait_for(lambda: [ask().status for ask in health] == [200, 503], "only the restarted one to serve")
     assert "deleted again: reborn" in cluster.run("recover").stdout
     assert datasets_of(cluster) == datasets
+    wait_for(lambda: cluster.revoked() == [leaver.id], "the drain to end again")
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_ready"] == len(cluster.holders) - 1, "the others")
     for noise in moved, growing, reborn:
         noise.wait_until_whole()
     wait_for(lambda: status_of(cluster)["repair"]["copies_unrecorded"] == 0, "the copies to be taken back")

@@ -16,6 +16,7 @@ from .shells import MOST_OFF_A_FACE, TURN, Cubes, CurvedGrid, domain_of
 
 # The fewest voxels that keep the volume and a steep density's integral to 1%. See journal/proof-of-a-load.md.
 _ACROSS_THE_GRID, _ALONG_THE_OUTER_RADIUS, _ALONG_THE_INNER_RADIUS = 12, 24, 16
+_SHELLS_IN_A_TIP = 8
 _ROUNDING = 1e-6
 _ALONG_AN_OCTAVE = np.arange(256) * (math.sqrt(5) - 1) / 2 % 1  # Unlike even steps, these beat with no stairs.
 _TIES = np.array([-0.02, 0.02])  # Of a voxel. Centres that lie on a face all go to one side of it.
@@ -52,9 +53,12 @@ class Faces:
         for height in self._domain[1] if self._is_cylindrical and cubes.shape[0] > 1 else ():
             off = abs(math.remainder(height - cubes.start[2], cubes.step))
             is_coarse |= meet(1, height, height) & (off > MOST_OFF_A_FACE * np.ptp(self._domain[1]))
+        # A wedge has no thickness at the axis. Its tip is held only to the voxels that its first cells call for.
+        least = 0 if self._domain[0][0] else min(_SHELLS_IN_A_TIP * self._first_shell, self._domain[0][1] / 2)
         for axis, angle, arc, offs in self._angular_faces(samples, cubes):
-            is_off = offs > MOST_OFF_A_FACE * arc * samples.mean(axis=1)
-            is_coarse |= meet(axis, angle, angle) & (is_off[rows] | (step * _ACROSS_THE_GRID > arc * radii))
+            is_off = offs > MOST_OFF_A_FACE * arc * np.maximum(samples.mean(axis=1), least)
+            is_thin = step * _ACROSS_THE_GRID > arc * np.maximum(radii, least)
+            is_coarse |= meet(axis, angle, angle) & (is_off[rows] | is_thin)
         return np.asarray(is_coarse & np.all([meet(axis, *ends) for axis, ends in enumerate(self._domain)], axis=0))
 
     def _radial_faces(self) -> list[tuple[float, float]]:

@@ -33,10 +33,15 @@ Async<> Withdrawals::withdraw(ConnectionPtr loader) {
     add_key(*request.mutable_withdrawn(), key);
   }
   if (request.withdrawn().empty()) co_return;
-  const std::shared_ptr<void> forget(nullptr, [&](void*) {
-    for (const BlockKey& key : from_wire(request.withdrawn())) unconfirmed_.erase(key);
-  });
-  co_await apply(request);
+  // Not by a destructor, which would also run when the loop ends, after this has gone.
+  std::exception_ptr failure;
+  try {
+    co_await apply(request);
+  } catch (...) {
+    failure = std::current_exception();
+  }
+  for (const BlockKey& key : from_wire(request.withdrawn())) unconfirmed_.erase(key);
+  if (failure) std::rethrow_exception(failure);
 }
 
 // One thread writes notes, so a mark is made before it is taken back.
