@@ -87,3 +87,14 @@ The workload with blocks of 256³ needs over 25 GB of disk, and was not run.
 8. **The four clients' races share a rule, but not one table of cases.** The viewer's is in `tests/web/feed.test.mjs`.
 9. **The kernel takes a picture whole only for two seconds after a stall,** since a POST's link is measured by how long its write takes. `tcpi_busy_time` could measure it instead.
 10. **A client's own pings can make its link seem wider,** and its frames late. 0.6.0 has this too. A tester showed it with a ping every 1 to 20 ms on 20 Mbit/s. Probably Beast's reader waits to answer the ping, and so reads the first timing pong late. A frame could be timed from the earlier of that pong and its sending plus the known round trip.
+
+## Open: a late refusal beside an export
+
+`test_a_short_frame_beside_such_an_export_is_whole_or_refused_in_time` failed once in CI, and in 11 of 208 runs that
+were made 20 to 32 at a time. The release `46e4480a` failed it in the same way, in 1 of 20 such runs. The refusal comes
+after 245 to 325 ms.
+
+In the traced runs the sketch was overdue at the last moment for a refusal, but `Dispatcher::lacks_receipts` became true
+only 5 to 30 ms after it. In one, a holder had not been heard for 400 ms, so it was expected to count as stalled by the
+frame's end. In another, an order had left only after 121 ms. The link's model did not count the link as full where that
+was traced, so a change that ignored round trips on a full link did not help, and was dropped. It has no seeded test yet.
